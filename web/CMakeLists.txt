@@ -31,7 +31,7 @@ endfunction()
 # The viewer's core, from the same sources as the native library.
 # Of the host's headers, the WebAssembly compiler sees only FlatBuffers.
 file(COPY ${FLATBUFFERS_INCLUDE_DIRECTORY}/flatbuffers DESTINATION include)
-set(core_modules wire view playout viewer)
+set(core_modules wire view playout viewer browser_viewer)
 list(TRANSFORM core_modules REPLACE ".+" "${PROJECT_SOURCE_DIR}/src/core/\\0/*.cpp")
 file(GLOB core_sources CONFIGURE_DEPENDS ${core_modules} wasm/*.cpp)
 list(APPEND core_sources ${PROJECT_SOURCE_DIR}/src/core/base/error.cpp ${PROJECT_SOURCE_DIR}/src/core/base/identifiers.cpp)

@@ -48,7 +48,7 @@ class AccessTest(unittest.TestCase):
         return connection.getresponse().status
 
     def open_viewer_socket(self, token):
-        """Returns once the bridge's hello, which names the site, has arrived."""
+        """Returns once the gateway's hello, which names the site, has arrived."""
         connection = socket.create_connection(("127.0.0.1", self.port), timeout=TIMEOUT_S)
         connection = self.enterContext(self.context.wrap_socket(connection, server_hostname="127.0.0.1"))
         connection.sendall(

@@ -5,7 +5,7 @@
 // null on success.
 #include <utility>
 
-#include "browser_viewer.h"
+#include "core/browser_viewer/browser_client.h"
 
 #define VIEWCAST_EXPORT(name) __attribute__((export_name(#name))) name
 #define VIEWCAST_IMPORT(name) __attribute__((import_module("host"), import_name(#name))) name
@@ -14,8 +14,10 @@ namespace viewcast {
 
 extern "C" {
 void VIEWCAST_IMPORT(sendMessage)(PeerId socket, const uint8_t* bytes, size_t size);
-void VIEWCAST_IMPORT(addSiteUrl)(const char* url);
-void VIEWCAST_IMPORT(onHello)(PeerId socket, const char* site_name, uint32_t gateway_index);
+void VIEWCAST_IMPORT(openSocket)(PeerId socket, const char* url);
+void VIEWCAST_IMPORT(closeSocket)(PeerId socket);
+void VIEWCAST_IMPORT(addServer)(const char* url, const char* last_error, bool is_connected, uint32_t server_index,
+                                bool is_active);
 void VIEWCAST_IMPORT(addStream)(const char* stream_name);
 void VIEWCAST_IMPORT(addLayer)(bool is_keyframe, const uint8_t* payload, size_t size);
 void VIEWCAST_IMPORT(addFrame)(const char* stream_name, uint64_t epoch, uint64_t sequence, double capture_time_ms,
@@ -40,16 +42,15 @@ void VIEWCAST_IMPORT(finishTrackGap)(const char* site_name, const char* name, co
 
 namespace {
 
-class ImportedSockets final : public BrowserSockets {
+class ImportedSockets final : public BrowserHost {
   void send_message(PeerId socket, ByteSpan message) override { sendMessage(socket, message.data(), message.size()); }
-  void on_hello(PeerId socket, const BridgeHello& hello) override {
-    for (const std::string& url : hello.site_urls) addSiteUrl(url.c_str());
-    onHello(socket, hello.site_name.c_str(), hello.gateway_index);
-  }
+  void open_socket(PeerId socket, const std::string& url) override { openSocket(socket, url.c_str()); }
+  void close_socket(PeerId socket) override { closeSocket(socket); }
 };
 
 ImportedSockets sockets;
-std::unique_ptr<BrowserViewer> viewer;
+std::unique_ptr<BrowserClient> client;
+BrowserViewer* viewer = nullptr;
 ByteVector input;
 std::optional<std::string> last_error;
 
@@ -108,7 +109,8 @@ uint8_t* VIEWCAST_EXPORT(allocateInput)(size_t size) {
 }
 
 // Input: the ranker's name. A negative sync_scope selects the space's.
-const char* VIEWCAST_EXPORT(createViewer)(int sync_scope, double deadline_ms, bool accepts_partial_frames) {
+const char* VIEWCAST_EXPORT(createViewer)(int sync_scope, double deadline_ms, bool accepts_partial_frames,
+                                          uint32_t seed) {
   const std::string name(input.begin(), input.end());
   std::unique_ptr<Ranker> ranker = create_ranker(name);
   if (!ranker) return store_error("ranker \"" + name + "\" is unknown");
@@ -116,33 +118,53 @@ const char* VIEWCAST_EXPORT(createViewer)(int sync_scope, double deadline_ms, bo
       .sync_scope = sync_scope < 0 ? std::nullopt : std::optional(static_cast<SyncScope>(sync_scope)),
       .deadline = from_milliseconds(deadline_ms),
       .accepts_partial_frames = accepts_partial_frames};
-  viewer = std::make_unique<BrowserViewer>(config, std::move(ranker), sockets);
+  client = std::make_unique<BrowserClient>(config, std::move(ranker), sockets, seed);
+  viewer = &client->get_viewer();
   return nullptr;
 }
 
-void VIEWCAST_EXPORT(openSocket)(PeerId socket) {
-  viewer->open_socket(socket);
+// Input: the URL.
+void VIEWCAST_EXPORT(addUrl)() {
+  client->add_url(std::string(input.begin(), input.end()));
 }
 
-void VIEWCAST_EXPORT(closeSocket)(double now_ms, PeerId socket) {
-  viewer->close_socket(to_time_point(now_ms), socket);
+void VIEWCAST_EXPORT(recordSocketOpen)(double now_ms, PeerId socket) {
+  client->record_socket_open(to_time_point(now_ms), socket);
 }
 
-void VIEWCAST_EXPORT(discardFrames)(double now_ms) {
-  viewer->discard_frames(to_time_point(now_ms));
+void VIEWCAST_EXPORT(recordSocketClose)(double now_ms, PeerId socket) {
+  client->record_socket_close(to_time_point(now_ms), socket);
+}
+
+void VIEWCAST_EXPORT(recordSuspension)(double now_ms) {
+  client->record_suspension(to_time_point(now_ms));
 }
 
 // Input: the message.
-const char* VIEWCAST_EXPORT(receiveMessage)(double now_ms, PeerId socket) {
-  return store_error(
-      viewer->receive_message(to_time_point(now_ms), socket, std::make_shared<ByteVector>(std::exchange(input, {}))));
+void VIEWCAST_EXPORT(receiveMessage)(double now_ms, PeerId socket) {
+  client->receive_message(to_time_point(now_ms), socket, std::make_shared<ByteVector>(std::exchange(input, {})));
 }
 
 double VIEWCAST_EXPORT(advance)(double now_ms) {
-  return to_milliseconds(viewer->advance(to_time_point(now_ms)).time_since_epoch());
+  return to_milliseconds(client->advance(to_time_point(now_ms)).time_since_epoch());
 }
 
-// The functions below require that onHello has been called.
+// Calls addServer for each connection, and for each URL without one.
+void VIEWCAST_EXPORT(reportServers)() {
+  const ViewerCore* core = viewer->get_core();
+  for (const DialedServer& server : client->list_servers()) {
+    const bool is_connected = server.socket != PeerId::kNone;
+    addServer(server.url.c_str(), server.last_error.c_str(), is_connected, server.server_index,
+              is_connected && server.socket == core->get_active_gateway());
+  }
+}
+
+// Null until a server has accepted the viewer.
+const char* VIEWCAST_EXPORT(getSiteName)() {
+  return client->get_site_name().empty() ? nullptr : client->get_site_name().c_str();
+}
+
+// The functions below require that getSiteName has returned a name.
 
 // Input: stream names, each followed by a zero byte.
 const char* VIEWCAST_EXPORT(setRanking)(double now_ms) {
@@ -221,10 +243,6 @@ void VIEWCAST_EXPORT(reportLayout)() {
                 camera.vertical_fov_radians);
     }
   }
-}
-
-PeerId VIEWCAST_EXPORT(getActiveSocket)() {
-  return viewer->get_core()->get_active_gateway();
 }
 
 double VIEWCAST_EXPORT(getDeadlineMs)() {

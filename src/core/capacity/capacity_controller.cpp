@@ -235,11 +235,17 @@ void CapacityController::record_handshake_total(TimePoint now, uint64_t byte_cou
   charge_uplink(now, {.byte_count = byte_count - std::exchange(self.handshake_byte_count_, byte_count)});
 }
 
+void CapacityController::charge_uplink_bytes(TimePoint now, size_t byte_count) {
+  Uplink& uplink = implementation_->uplink_;
+  if (byte_count == 0 || uplink.paths.empty()) return;
+  uplink.queue.add_bytes(now, uplink.arbiter.get_model(), byte_count);
+  append_uplink_train(uplink.log, {.send_time = now, .byte_count = byte_count});
+}
+
 void CapacityController::charge_uplink(TimePoint now, const UplinkUsage& usage) {
   Uplink& uplink = implementation_->uplink_;
   if (usage.byte_count == 0 || uplink.paths.empty()) return;
-  uplink.queue.add_bytes(now, uplink.arbiter.get_model(), usage.byte_count);
-  append_uplink_train(uplink.log, {.send_time = now, .byte_count = usage.byte_count});
+  charge_uplink_bytes(now, usage.byte_count);
   implementation_->sent_control_.record_packet(now, usage.control_byte_count, uplink.arbiter.get_rate());
   const auto handshake_byte_count = static_cast<double>(usage.byte_count - usage.control_byte_count);
   uplink.handshake_load_end_time = std::min(

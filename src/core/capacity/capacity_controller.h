@@ -55,6 +55,8 @@ class CapacityController {
   void record_handshake_total(TimePoint now, uint64_t byte_count);
   // Bytes that passed the uplink on none of these paths.
   void charge_uplink(TimePoint now, const UplinkUsage& usage);
+  // Frames that another socket of this process has sent.
+  void charge_uplink_bytes(TimePoint now, size_t byte_count);
 
   // Writes a block into `output`, which holds at least kMaxFeedbackSize bytes, and returns its size. The packet that
   // carries it must leave at `now`. Put a block in every heartbeat, and send one when poll_due_feedback says so.

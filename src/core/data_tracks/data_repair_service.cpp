@@ -51,13 +51,15 @@ bool DataRepairService::charge_request(TimePoint now, PeerId peer) {
 void DataRepairService::receive_request(TimePoint now, PeerId peer, ByteSpan bytes) {
   std::optional<DataRepairRequest> request = parse_repair_request(bytes);
   const bool is_viewer = context_.peers.at(peer).kind == PeerKind::kViewer;
-  if (!request || is_viewer != request->return_path.empty()) {
+  if (!request || (is_viewer ? request->return_path.size() > kMaxProxyHopCount : request->return_path.empty())) {
     ++context_.rejections.malformed_message_count;
     return;
   }
   if (is_viewer && !context_.access->is_permitted(peer, request->track.site)) return;
   // While routes converge, a request can travel in a cycle.
-  if (!context_.is_serving() || request->return_path.size() > kMaxDataHopCount || !charge_request(now, peer)) return;
+  if (!context_.is_serving() || request->return_path.size() > kMaxDataHopCount + kMaxProxyHopCount ||
+      !charge_request(now, peer))
+    return;
   request->return_path.push_back(peer);
   request->is_from_outside = !is_viewer || context_.access->is_outside(peer);
   if (request->subscription_age) *request->subscription_age += context_.transport.get_path_status(peer).round_trip_time;
@@ -119,8 +121,9 @@ void DataRepairService::receive_repair(TimePoint now, PeerId peer, ByteSpan byte
 void DataRepairService::return_repair(TimePoint now, DataRepair repair) {
   const PeerId peer = repair.return_path.back();
   repair.return_path.pop_back();
-  const PeerKind expected_kind = repair.return_path.empty() ? PeerKind::kViewer : PeerKind::kRemoteGateway;
-  if (!context_.peers.contains(peer) || context_.peers.at(peer).kind != expected_kind) return;
+  if (!context_.peers.contains(peer)) return;
+  const PeerKind kind = context_.peers.at(peer).kind;
+  if (kind != PeerKind::kViewer && (kind != PeerKind::kRemoteGateway || repair.return_path.empty())) return;
   // An unmarked message from before the last `air on` stays inside too, and its subscriber must not wait for it.
   if (const std::optional<DataPacket>& packet = repair.packet; packet && packet->track.site == context_.site &&
                                                                context_.is_open_to_clients &&

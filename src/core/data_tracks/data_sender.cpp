@@ -116,7 +116,8 @@ void DataSender::send_repair(TimePoint now, PeerId peer, const DataRepair& repai
                                 ? make_packet(now, packet, Topic::kDataPacket, encode_message(packet))
                                 : make_packet(now, packet, Topic::kDataRepair, encode_message(repair)),
                   .peer = peer};
-  if (context_.peers.at(peer).kind == PeerKind::kViewer && !context_.access->is_outside(peer))
+  const Peer& entry = context_.peers.at(peer);
+  if (entry.is_in_process || (entry.kind == PeerKind::kViewer && !context_.access->is_outside(peer)))
     return send_copy(now, copy);
   schedule_copy(now, get_hop(peer).schedule_repair(now, copy.packet->wire_size), copy, kMaxDataBurst);
 }

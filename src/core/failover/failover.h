@@ -56,6 +56,7 @@ class Failover {
   // The sites to which the active sibling has working paths.
   [[nodiscard]] const std::vector<ReplicatedPath>& get_replicated_paths() const { return path_replica_.paths; }
   [[nodiscard]] std::vector<SiblingStatus> get_sibling_statuses() const;
+  [[nodiscard]] Duration get_client_heartbeat_interval() const { return client_heartbeat_interval_; }
 
  private:
   void announce_state(TimePoint now, PeerId peer);

@@ -101,7 +101,7 @@ bool EdgeService::may_send(PeerId child, const FrameInfo& info) const {
 FeedUplink EdgeService::measure_uplink() const {
   constexpr double kTypicalWireOverhead = 1.1;
   const BitRate capacity = context_.transport.get_uplink_capacity();
-  BitRate idle_rate = capacity * (1 - context_.outside_viewer_share);
+  BitRate idle_rate = capacity * (1 - context_.outside_viewer_share - context_.browser_uplink_share);
   for (const TreeNodeStatus& node : context_.forest->get_tree_nodes())
     idle_rate -= node.rate * (kTypicalWireOverhead * static_cast<double>(node.children.size()));
   return {.capacity = capacity, .idle_rate = idle_rate, .reserved_rate = capacity * kEdgeUplinkShare};

@@ -39,6 +39,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
   TimePoint advance(TimePoint now) {
     lifecycle_.advance(now);
     if (lifecycle_.is_stopped()) return kNever;
+    if (std::exchange(has_new_last_hop_, false)) add_in_process_viewers(now);
     parts_.time.advance(now);
     if (context_.is_serving() && margin_timer_.poll_expiry(now)) {
       context_.forest->set_clock_margins(parts_.time.get_deadline_margin(), parts_.time.get_deadline_margins());
@@ -46,11 +47,13 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     follow_access(now);
     parts_.neighbors.advance(now);
     parts_.cameras.advance(now);
+    parts_.browsers.update_demand();
     parts_.viewers.update_demand(now);
     parts_.edges.update_demand(now);
     const TimePoint forest_time = context_.is_serving() ? context_.forest->advance(now) : kNever;
     parts_.viewers.update_viewers(now);
     const TimePoint edge_time = parts_.edges.update_edges(now);
+    update_browsers(now);
     parts_.keyframes.advance(now);
     parts_.advisor.advance(now);
     parts_.failover.replicate_state(now);
@@ -80,6 +83,34 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     const bool has_air_changed = parts_.air_switch.take_change();
     if (parts_.access.poll_changes(now) || has_air_changed) parts_.viewers.mark_viewers_changed();
     if (has_air_changed) parts_.membership.update_own_record();
+    if (has_air_changed) parts_.browsers.mark_access_changed();
+  }
+
+  void attach_last_hop(LastHopSink& sink) {
+    parts_.browsers.attach_sink(sink, std::bind_front(&Implementation::on_message, this));
+    has_new_last_hop_ = true;
+    for (const PeerId peer : {BrowserService::kInsidePeer, BrowserService::kOutsidePeer}) {
+      context_.peers[peer] = {.site = context_.site,
+                              .identity = {.role = Role::kViewer, .site_name = config_.layout.site_name},
+                              .is_in_process = true};
+      parts_.access.add_in_process_viewer(peer, peer == BrowserService::kInsidePeer);
+    }
+  }
+
+  // The grid must have started.
+  void add_in_process_viewers(TimePoint now) {
+    parts_.time.add_peer(now, BrowserService::kInsidePeer);
+    lifecycle_.send_role(now, BrowserService::kInsidePeer);
+    parts_.grid.add_recipient(now, BrowserService::kInsidePeer);
+  }
+
+  // The studio's browsers count as one viewer that this gateway reaches.
+  void update_browsers(TimePoint now) {
+    parts_.browsers.update_last_hop(now, parts_.failover.get_client_heartbeat_interval());
+    const bool has_browser = parts_.browsers.has_studio_browser();
+    if (std::exchange(counts_browser_, has_browser) == has_browser) return;
+    has_browser ? parts_.failover.add_peer(now, BrowserService::kInsidePeer)
+                : parts_.failover.remove_peer(BrowserService::kInsidePeer);
   }
 
   void on_peer_connected(TimePoint now, PeerId peer, const Identity& identity) override {
@@ -153,9 +184,6 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
         return parts_.air_switch.receive_report(now, peer, message);
       case Topic::kStartReport:
         return parts_.start_barrier.receive_report(peer, message);
-      case Topic::kViewerOrigin:
-        parts_.revocations.ignore_peer(peer);
-        return parts_.access.receive_origin(now, peer, message);
       case Topic::kSiteRecord:
       case Topic::kDirectoryDigest:
       case Topic::kDirectoryRequest:
@@ -200,6 +228,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
   void on_frame_completed(TimePoint now, PeerId peer, const FramePointer& frame) override {
     const FrameInfo& info = frame->get_info();
     if (frame_observer_) frame_observer_(now, info);
+    parts_.browsers.forward_frame(frame);
     const bool is_decodable = parts_.monitor.record_completed_frame(now, info);
     if (info.track.site == context_.site) {
       parts_.cameras.record_frame(now, info, parts_.grid.get_tick_offset(info.capture_time));
@@ -227,6 +256,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
   void on_track_state_changed(TimePoint /*now*/, TrackId track, StreamState /*state*/) override {
     parts_.viewers.mark_stream_changed(track.get_stream());
     parts_.edges.mark_statuses_changed();
+    parts_.browsers.mark_stream_changed(track.get_stream());
     parts_.failover.mark_forest_changed();
   }
 
@@ -254,6 +284,8 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
   GatewayContext context_;
   GatewayParts parts_;
   Lifecycle lifecycle_;
+  bool has_new_last_hop_ = false;
+  bool counts_browser_ = false;
   IntervalTimer margin_timer_{context_.frame_period};
   std::function<void(TimePoint, const FrameInfo&)> frame_observer_;
 };
@@ -285,6 +317,7 @@ void Gateway::update_config(TimePoint now, const GatewayConfig& config) {
   self.parts_.grid.mark_timing_changed();
   self.parts_.membership.update_own_record();
   self.parts_.viewers.mark_viewers_changed();
+  self.parts_.browsers.send_location_rules();
   self.parts_.failover.apply_config(now);
   self.parts_.dial_planner.mark_addresses_changed();
 }
@@ -336,6 +369,14 @@ void Gateway::set_frame_observer(std::function<void(TimePoint now, const FrameIn
 
 StatusExchange& Gateway::get_status_exchange() {
   return implementation_->parts_.status_exchange;
+}
+
+void Gateway::attach_last_hop(LastHopSink& sink) {
+  implementation_->attach_last_hop(sink);
+}
+
+BrowserService& Gateway::get_browser_service() {
+  return implementation_->parts_.browsers;
 }
 
 AirSwitch& Gateway::get_air_switch() {

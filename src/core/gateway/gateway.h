@@ -15,6 +15,8 @@
 namespace viewcast {
 
 class AirSwitch;
+class BrowserService;
+class LastHopSink;
 class Membership;
 class SecurityProvider;
 class StatusExchange;
@@ -57,6 +59,11 @@ class Gateway final : public Endpoint {
   // `observer` is called for each frame that has arrived completely.
   void set_frame_observer(std::function<void(TimePoint now, const FrameInfo& info)> observer);
   [[nodiscard]] StatusExchange& get_status_exchange();
+
+  // Makes the gateway the upstream side of a LastHop. Call it at most once. It may precede the first advance.
+  void attach_last_hop(LastHopSink& sink);
+  // Takes that LastHop's reports and status. Call advance afterwards.
+  [[nodiscard]] BrowserService& get_browser_service();
 
   // Call advance after changing it.
   [[nodiscard]] AirSwitch& get_air_switch();

@@ -116,6 +116,7 @@ GatewayStatus collect_status(TimePoint now, const GatewayContext& context, const
                        .downlink_condition = context.transport.get_downlink_condition(),
                        .address_problems = context.config.address_problems,
                        .uplink_limit = context.config.uplink_limit.value_or(BitRate())};
+  std::ranges::copy(parts.browsers.get_statuses(), std::back_inserter(status.viewers));
   for (ViewerStatus& viewer : status.viewers)
     std::erase_if(viewer.data_tracks, [&](const DataTrackId& track) { return !parts.data_tracks.has_route(track); });
   add_absent_sites(status, context.config, parts.membership);

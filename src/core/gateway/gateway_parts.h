@@ -6,6 +6,7 @@
 #include "core/forwarding/camera_service.h"
 #include "core/forwarding/child_forwarder.h"
 #include "core/forwarding/track_monitor.h"
+#include "core/gateway/browser_service.h"
 #include "core/gateway/dial_planner.h"
 #include "core/gateway/edge_service.h"
 #include "core/gateway/encoder_advisor.h"
@@ -41,6 +42,7 @@ struct GatewayParts {
         advisor(context, neighbors, viewer_forwarder, cameras),
         viewers(context, membership.get_directory(), monitor, viewer_forwarder),
         edges(context, viewers, monitor, keyframes),
+        browsers(context, viewers, viewer_forwarder),
         children(context, neighbors),
         status_exchange(context, neighbors),
         data_tracks(context, neighbors, membership.get_directory()) {
@@ -64,6 +66,7 @@ struct GatewayParts {
   EncoderAdvisor advisor;
   ViewerService viewers;
   EdgeService edges;
+  BrowserService browsers;
   ChildForwarder children;
   StatusExchange status_exchange;
   DataTrackService data_tracks;

@@ -21,8 +21,6 @@ class RevocationService {
 
   void add_peer(TimePoint now, PeerId peer);
   void remove_peer(PeerId peer);
-  // For the session of a browser, which verifies no gateway's credential and needs no list.
-  void ignore_peer(PeerId peer) { connected_members_.erase(peer); }
   void receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes);
   // Returns false unless the list adds to those in force, and is signed by the space's authority.
   bool update_list(TimePoint now, ByteSpan signed_list);

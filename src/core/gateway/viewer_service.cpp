@@ -115,7 +115,21 @@ void ViewerService::update_demand(TimePoint now) {
     }
     guest_bids.merge_last_view(context_.peers.at(peer).identity, views);
   }
+  views.insert(views.end(), browser_views_.begin(), browser_views_.end());
   context_.forest->set_views(now, std::move(views));
+}
+
+OutsideViewerBudget ViewerService::make_outside_budget(double wire_overhead, BitRate previous_base_rate) const {
+  const auto other_site_count = std::ranges::count_if(directory_.get_entries(), [this](const auto& entry) {
+    return entry.first != context_.site && !entry.second.record.has_left;
+  });
+  return {context_.transport.get_uplink_capacity() / wire_overhead, context_.forest->get_tree_nodes(),
+          static_cast<size_t>(other_site_count), previous_base_rate};
+}
+
+BitRate ViewerService::get_outside_rate() const {
+  return outside_budget_ ? outside_budget_->base_layers.admitted_rate + outside_budget_->upper_layers.admitted_rate
+                         : BitRate();
 }
 
 void ViewerService::poll_viewers(TimePoint now) {
@@ -127,11 +141,7 @@ void ViewerService::poll_viewers(TimePoint now) {
   const BitRate previous_base_rate = outside_budget_ ? outside_budget_->base_layers.admitted_rate : BitRate();
   outside_budget_.reset();
   if (wire_overhead > 0) {
-    const auto other_site_count = std::ranges::count_if(directory_.get_entries(), [this](const auto& entry) {
-      return entry.first != context_.site && !entry.second.record.has_left;
-    });
-    outside_budget_.emplace(context_.transport.get_uplink_capacity() / wire_overhead, context_.forest->get_tree_nodes(),
-                            other_site_count, previous_base_rate);
+    outside_budget_ = make_outside_budget(wire_overhead, previous_base_rate);
     context_.outside_viewer_rate = outside_budget_->entitled_rate;
   }
   for (auto& [peer, viewer] : viewers_) {

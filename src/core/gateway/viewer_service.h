@@ -31,6 +31,16 @@ class ViewerService {
   void mark_viewers_changed();
   void mark_stream_changed(StreamId stream) { changed_streams_.insert(stream); }
 
+  // Replaces the demand of the gateway's browsers.
+  void set_browser_views(std::vector<ViewDemand> views) {
+    browser_views_ = std::move(views);
+    is_demand_changed_ = true;
+  }
+  // The Forest must exist.
+  [[nodiscard]] OutsideViewerBudget make_outside_budget(double wire_overhead, BitRate previous_base_rate) const;
+  // Of the layers that native viewers outside the studio are admitted to.
+  [[nodiscard]] BitRate get_outside_rate() const;
+
   // Call these before and after the Forest advances.
   void update_demand(TimePoint now);
   void update_viewers(TimePoint now);
@@ -73,6 +83,7 @@ class ViewerService {
   const TrackMonitor& monitor_;
   ViewerForwarder& forwarder_;
   std::map<PeerId, Viewer> viewers_;
+  std::vector<ViewDemand> browser_views_;
   std::set<PeerId> changed_viewers_;
   std::set<StreamId> changed_streams_;
   std::optional<OutsideViewerBudget> outside_budget_;  // Of the newest poll, if a viewer was outside.

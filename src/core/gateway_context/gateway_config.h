@@ -57,8 +57,6 @@ struct GatewayConfig {
   std::vector<std::string> address_problems;
   // Not in the file: every address of the site's gateways inside the site, this one's included.
   std::vector<SocketAddress> lan_addresses;
-  // Not in the file: the secret with which the web bridge of this process states a browser's origin.
-  std::optional<uint64_t> bridge_token;
   // Not in the file: the host sets what its socket was granted. The default is Linux's.
   size_t receive_buffer_size = 212'992;
   // Not in the file: in a space with more other sites than this, the gateway links to about this many.

@@ -45,6 +45,7 @@ struct GatewayContext {
   RejectionCounts rejections;
   const AccessControl* access = nullptr;  // Set by GatewayParts.
   double outside_viewer_share = 0;        // Of the uplink, which the Forest may not use. Written by the ViewerService.
+  double browser_uplink_share = 0;        // The same for browsers. Written by the BrowserService.
   BitRate outside_viewer_rate;            // OutsideViewerBudget::entitled_rate. Written by the ViewerService.
   BitRate edge_reserved_rate;  // Of the uplink, which the Forest may not use either. Written by the EdgeService.
   std::vector<uint16_t> expected_camera_indexes;  // Written by Gateway::set_expected_cameras.

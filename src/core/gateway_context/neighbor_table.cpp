@@ -153,9 +153,10 @@ void NeighborTable::advance(TimePoint now) {
   if (!context_.is_serving() || !poll_timer_.poll_expiry(now)) return;
   context_.forest->set_uplink_offered(context_.is_open_to_clients);
   context_.forest->set_site_capacity(
-      std::max(
-          context_.transport.get_uplink_capacity() * (1 - context_.outside_viewer_share) - context_.edge_reserved_rate,
-          BitRate()),
+      std::max(context_.transport.get_uplink_capacity() *
+                       (1 - context_.outside_viewer_share - context_.browser_uplink_share) -
+                   context_.edge_reserved_rate,
+               BitRate()),
       context_.transport.get_downlink_capacity());
   for (auto& [site, neighbor] : neighbors_) {
     if (neighbor.link.peer != PeerId::kNone) update_link_activity(now, site, neighbor);

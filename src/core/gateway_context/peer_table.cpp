@@ -33,7 +33,6 @@ std::optional<bool> check_topic_authorization(PeerKind kind, Topic topic) {
     case Topic::kDataRequest:
     case Topic::kEdgeDemand:
     case Topic::kEdgeLoads:
-    case Topic::kViewerOrigin:
       return kind == PeerKind::kViewer;
     case Topic::kDataPublication:
       return kind == PeerKind::kTrack;

@@ -21,6 +21,7 @@ struct Peer {
   PeerKind kind = PeerKind::kViewer;
   SiteId site = SiteId::kNone;
   Identity identity;
+  bool is_in_process = false;  // A viewer without a session, which stands for browsers.
 
   [[nodiscard]] bool is_client() const { return kind != PeerKind::kSibling && kind != PeerKind::kRemoteGateway; }
   [[nodiscard]] bool is_edge() const { return identity.role == Role::kEdge; }

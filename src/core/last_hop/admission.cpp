@@ -78,7 +78,13 @@ void SharedLimit::add_claims(const ViewerSession& session, std::span<const Layer
   }
 }
 
-bool SharedLimit::update_cutoff(std::optional<BitRate> budget) {
+bool SharedLimit::update_cutoff(const std::optional<SharedBudget>& shared_budget) {
+  std::optional<BitRate> budget;
+  if (shared_budget) {
+    // The second term just admits every claim of layer 0.
+    const BitRate base_budget = std::min(shared_budget->base_rate, added_base_rate_ / (kTargetBudgetUse - 0.01));
+    budget = std::max({shared_budget->rate, base_budget, BitRate()});
+  }
   BitRate total_rate;
   BitRate admitted_rate;
   for (const auto& [key, rate] : claims_) {

@@ -27,6 +27,11 @@ void list_claims(ViewerSession& session, std::vector<LayerClaim>& claims);
 // slightly higher total, so that a stream's varying rate does not make it come and go.
 void admit_to_link(ViewerSession& session, std::span<const LayerClaim> claims, std::optional<BitRate> budget);
 
+struct SharedBudget {
+  BitRate rate;
+  BitRate base_rate;  // The claims of layer 0 may take this much, even if it is more than `rate`.
+};
+
 // A limit that sessions share. It admits the claims whose key is below a cutoff.
 class SharedLimit {
  public:
@@ -36,7 +41,7 @@ class SharedLimit {
   // `claims` are those that the session's link admits.
   void add_claims(const ViewerSession& session, std::span<const LayerClaim> claims);
   // Sets the cutoff for the claims that were added since the previous call. Returns whether it has changed.
-  bool update_cutoff(std::optional<BitRate> budget);
+  bool update_cutoff(const std::optional<SharedBudget>& shared_budget);
 
   [[nodiscard]] bool is_admitted(const ViewerSession& session, const LayerClaim& claim) const {
     return get_key(session, claim) < cutoff_;

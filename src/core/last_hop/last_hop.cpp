@@ -14,7 +14,7 @@ namespace viewcast {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
-constexpr Duration kOpenTimeout = 10s;
+constexpr Duration kOpenTimeout = 30s;
 // A silent viewer gets no frames and has no demand. Its session, and with it its view, stays for longer.
 constexpr Duration kPauseTimeout = 3s;
 constexpr Duration kStallTimeout = 500ms;
@@ -67,8 +67,8 @@ class LastHop::Implementation {
     session.phase = session.is_stream() ? SessionPhase::kEnding : SessionPhase::kEnded;
     session.end_reason = reason;
     session.due_states.reset();
-    session.needs_layout = false;
-    session.data_request.reset();
+    context_.set_layout_need(session, false);
+    context_.set_data_request(session, std::nullopt);
     session.repairs.clear();
     views_.remove_view(session);
     tracks_.update_subscriptions(session);
@@ -103,9 +103,14 @@ class LastHop::Implementation {
       totals_.add_session(*session);
     }
     // A budget that is far from binding needs no look at the single claims.
-    const bool may_exceed_egress = budget_.egress_rate && (totals_.requested_outside_rate > *budget_.egress_rate / 2 ||
-                                                           views_.get_egress_limit().refuses_claims());
-    views_.apply_budgets(session_list_, may_exceed_egress ? budget_.egress_rate : std::nullopt, cpu_.get_rate());
+    std::optional<SharedBudget> egress;
+    if (budget_.egress_rate &&
+        totals_.requested_outside_rate + totals_.outside_packet_rate > *budget_.egress_rate / 2) {
+      egress = {*budget_.egress_rate - totals_.outside_packet_rate,
+                budget_.base_egress_rate - totals_.outside_packet_rate};
+    }
+    const std::optional<BitRate> cpu_rate = cpu_.get_rate();
+    views_.apply_budgets(session_list_, egress, cpu_rate ? std::optional(SharedBudget{*cpu_rate}) : std::nullopt);
     end_excess_newcomers(now);
   }
 
@@ -137,6 +142,8 @@ class LastHop::Implementation {
     BitRate admitted_rate;
     BitRate requested_rate;  // Without the shared budgets.
     BitRate outside_rate;
+    BitRate outside_base_rate;
+    BitRate outside_packet_rate;
     BitRate requested_outside_rate;
 
     void add_session(const ViewerSession& session) {
@@ -145,6 +152,8 @@ class LastHop::Implementation {
       requested_rate += session.link_admitted_rate;
       if (!session.is_outside()) return;
       outside_rate += session.link_demand.admitted_rate;
+      outside_base_rate += session.base_rate;
+      outside_packet_rate += session.link_demand.packet_rate;
       requested_outside_rate += session.link_admitted_rate;
     }
   };
@@ -181,6 +190,13 @@ void LastHop::receive_input(TimePoint now, const LastHopInput& input) {
     ViewerSession* session = path.empty() ? nullptr : self.find_session(path.back());
     if (session != nullptr && session->phase == SessionPhase::kOpen) self.tracks_.receive_repair(*session, *repair);
     return;
+  }
+  if (const auto* rules = std::get_if<LocationRules>(&input)) {
+    self.context_.location_rules = *rules;
+    for (ViewerSession* session : self.session_list_) {
+      session->address_location = self.input_.locate_session(session->config);
+      self.input_.update_location(now, *session);
+    }
   }
   apply_upstream_input(now, self.context_, self.session_list_, input);
 }
@@ -223,8 +239,13 @@ std::optional<SessionEndReason> LastHop::find_refusal() const {
 
 std::optional<SessionEndReason> LastHop::open_session(TimePoint now, PeerId session, ViewerSessionConfig config) {
   Implementation& self = *implementation_;
-  const std::optional<SessionEndReason> refusal = find_refusal();
-  if (refusal && (config.location == SessionLocation::kOutside || refusal == SessionEndReason::kSessionLimit)) {
+  // Guests cannot exclude the studio's own browsers.
+  const size_t max_guest_count = self.context_.config.max_session_count * 15 / 16;
+  const bool exceeds_guest_limit = config.is_guest && self.sessions_.size() >= max_guest_count;
+  const std::optional<SessionEndReason> refusal =
+      exceeds_guest_limit ? SessionEndReason::kSessionLimit : find_refusal();
+  const AddressLocation location = self.input_.locate_session(config);
+  if (refusal && (location == AddressLocation::kOutside || refusal == SessionEndReason::kSessionLimit)) {
     ++self.context_.statistics.refused_session_count;
     return refusal;
   }
@@ -233,6 +254,7 @@ std::optional<SessionEndReason> LastHop::open_session(TimePoint now, PeerId sess
   ViewerSession& added = *self.session_list_.emplace_back(entry->second.get());
   added.id = session;
   added.config = std::move(config);
+  added.address_location = location;
   added.open_time = now;
   added.tie_breaker = self.random_.draw_uniform();
   added.phase = added.is_stream() ? SessionPhase::kOpening : SessionPhase::kOpen;
@@ -363,14 +385,16 @@ LastHopStatistics LastHop::get_statistics(TimePoint now) const {
   }
   statistics.session_count = self.session_list_.size();
   statistics.outside_rate = totals.outside_rate;
+  statistics.outside_base_rate = totals.outside_base_rate;
   statistics.requested_outside_rate = totals.requested_outside_rate;
   return statistics;
 }
 
-std::vector<SessionStatus> LastHop::list_sessions() const {
+std::vector<SessionStatus> LastHop::list_sessions(size_t max_count) const {
   std::vector<SessionStatus> statuses;
   for (const ViewerSession* session : implementation_->session_list_) {
-    if (session->phase != SessionPhase::kOpen) continue;
+    if (statuses.size() == max_count) break;
+    if (session->phase >= SessionPhase::kEnding) continue;
     const LinkModel& link = session->link.model;
     statuses.push_back({.session = session->id,
                         .config = session->config,

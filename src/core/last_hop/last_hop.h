@@ -36,21 +36,23 @@ enum class SessionKind : uint8_t { kStream, kDatagram };
 enum class SessionLocation : uint8_t {
   kOutside,
   kInside,       // It gets private sources, and LastHopBudget::egress_rate does not apply to it.
-  kByRoundTrip,  // Inside while the stream session has LanEvidence.
+  kByRoundTrip,  // As the LocationRules decide, with a stream session's LanEvidence where they ask for it.
 };
 
 struct ViewerSessionConfig {
   SessionKind kind = SessionKind::kStream;
   SessionLocation location = SessionLocation::kOutside;
   std::vector<SiteId> permitted_sites;  // Empty for every site. The host ends a session that expires or is revoked.
-  std::string viewer_name;              // This and `address` are only for SessionStatus.
+  std::string viewer_name;              // Only for SessionStatus.
   SocketAddress address;
+  bool is_guest = false;     // For the LocationRules.
   bool has_own_bid = false;  // Its view is reported in LastHopReport::views, and adds nothing to the summed weights.
 };
 
 // Past a limit, all sessions lose their upper layers and then their low ranks together, and newcomers are refused.
 struct LastHopBudget {
   std::optional<BitRate> egress_rate;  // Of frame bytes to all outside sessions.
+  BitRate base_egress_rate;            // Their layers 0 may take this much, even if it is more than egress_rate.
   // What viewers are told when egress_rate refuses a layer. The default is kUplinkFull at this site.
   std::optional<RefusalDetail> egress_refusal;
 };
@@ -86,7 +88,8 @@ struct LastHopStatistics {
   uint64_t sent_frame_count = 0;
   uint64_t dropped_frame_count = 0;  // Frames that a session's link was too slow for.
   BitRate outside_rate;              // Of the layers that outside sessions are admitted to.
-  BitRate requested_outside_rate;    // The same without the budget.
+  BitRate outside_base_rate;         // The same for layer 0 only.
+  BitRate requested_outside_rate;    // outside_rate without the budget.
 };
 
 struct SessionStatus {
@@ -155,7 +158,8 @@ class LastHop {
 
   // Both take time in proportion to the session count.
   [[nodiscard]] LastHopStatistics get_statistics(TimePoint now) const;
-  [[nodiscard]] std::vector<SessionStatus> list_sessions() const;
+  // The oldest max_count sessions.
+  [[nodiscard]] std::vector<SessionStatus> list_sessions(size_t max_count = SIZE_MAX) const;
 
  private:
   class Implementation;

@@ -29,6 +29,8 @@ void AudienceDemand::add_stream_demand(StreamId stream, const StreamAudience& ch
 
 void AudienceDemand::add_demand(const AudienceDemand& change) {
   for (const auto& [stream, audience] : change.streams) add_stream_demand(stream, audience);
+  layout_count += change.layout_count;
+  catalog_count += change.catalog_count;
   add_counts(data_tracks, change.data_tracks);
   add_counts(data_patterns, change.data_patterns);
 }

@@ -7,6 +7,7 @@
 #include <map>
 #include <variant>
 
+#include "core/base/location_rules.h"
 #include "core/last_hop/shared_frame.h"
 #include "core/wire/data_repair_messages.h"
 #include "core/wire/keyframe_request.h"
@@ -62,7 +63,7 @@ struct UpstreamRepair {
 };
 
 using LastHopInput = std::variant<SharedFramePointer, SharedPacketPointer, UpstreamState, UpstreamClock,
-                                  UpstreamStatuses, PrivateSources, UpstreamRepair, UpstreamHeartbeat>;
+                                  UpstreamStatuses, PrivateSources, UpstreamRepair, UpstreamHeartbeat, LocationRules>;
 
 // Weights are integers, so that a sum of changes returns to exactly 0. Rank r weighs kFirstRankWeight / r.
 inline constexpr int64_t kFirstRankWeight = 720720;
@@ -87,10 +88,14 @@ struct AudienceDemand {
   std::map<StreamId, StreamAudience> streams;
   std::map<DataTrackId, int32_t> data_tracks;    // ViewerSession counts.
   std::map<DataTrackId, int32_t> data_patterns;  // ViewerSession counts, with keys as in DataRequest::patterns.
+  int32_t layout_count = 0;                      // The sessions that need the layout and the dancers' positions.
+  int32_t catalog_count = 0;                     // Those that need the catalog of data tracks.
 
   void add_demand(const AudienceDemand& change);
   void add_stream_demand(StreamId stream, const StreamAudience& change, int factor = 1);
-  [[nodiscard]] bool is_empty() const { return streams.empty() && data_tracks.empty() && data_patterns.empty(); }
+  [[nodiscard]] bool is_empty() const {
+    return streams.empty() && data_tracks.empty() && data_patterns.empty() && layout_count == 0 && catalog_count == 0;
+  }
 };
 
 // The view of a session with ViewerSessionConfig::has_own_bid.

@@ -21,7 +21,9 @@ constexpr Duration kMaxRetryInterval = 32s;
 constexpr Duration kRaiseTrialTime = 4s;
 constexpr Duration kProbePhaseTime = 200ms;
 constexpr Duration kMaxProbeTime = 8s;
-constexpr double kProbeGain = 1.5;
+// The pace exceeds the delivered rate by the first factor until two phases have shown a faster link.
+constexpr double kFirstProbeGain = 1.25;
+constexpr double kProbeGain = 1.75;
 constexpr double kMinProbeGrowth = 1.05;
 constexpr Duration kUnusedLimitLifetime = 10s;
 
@@ -41,7 +43,11 @@ bool LinkBudget::record_drop(TimePoint now, const LinkModel& link, const LinkDem
   drop_bucket_ = {};
   // The first stream is admitted beyond the budget if its single frames are in time. It then loses frames all along.
   const bool is_drop_expected = rate_ && demand.admitted_rate * kMinReductionFactor > *rate_;
-  if (is_drop_expected && probe_) return false;
+  if (probe_) {
+    // The padding may be the cause.
+    if (!is_drop_expected) end_probe(now);
+    return false;
+  }
   capacity_ = link.get_rate();
   rate_ = std::min(get_usable_rate(capacity_, demand), demand.admitted_rate * kMinReductionFactor);
   refusal_time_ = now;
@@ -50,7 +56,6 @@ bool LinkBudget::record_drop(TimePoint now, const LinkModel& link, const LinkDem
                         ? std::clamp(4 * probe_interval_, kMinProbeInterval, kMaxRetryInterval)
                         : kMinProbeInterval;
   raise_time_ = kDistantPast;
-  probe_.reset();
   probe_time_ = now + probe_interval_;
   return true;
 }
@@ -66,7 +71,7 @@ bool LinkBudget::advance(TimePoint now, const LinkDemand& demand, bool may_probe
   }
   refusal_time_ = now;
   if (!probe_ && may_probe && now >= probe_time_)
-    probe_ = Probe{.pace = capacity_ * kProbeGain, .phase_start_time = now, .timeout_time = now + kMaxProbeTime};
+    probe_ = Probe{.pace = capacity_ * kFirstProbeGain, .phase_start_time = now, .timeout_time = now + kMaxProbeTime};
   return false;
 }
 
@@ -85,7 +90,7 @@ bool LinkBudget::record_delivery(TimePoint now, const LinkModel::Delivery& deliv
   const bool is_sufficient = usable_rate >= demand.requested_rate;
   if (is_first_phase || (!is_sufficient && delivered_rate > probe_->previous_rate * kMinProbeGrowth)) {
     probe_->previous_rate = delivered_rate;
-    probe_->pace = delivered_rate * kProbeGain;
+    probe_->pace = delivered_rate * (is_first_phase ? kFirstProbeGain : kProbeGain);
     probe_->phase_start_time = now;
     probe_->first_delivery.reset();
     return false;
@@ -114,9 +119,9 @@ TimePoint LinkBudget::get_padding_time(TimePoint now) const {
   return probe_ ? now + probe_->bucket.get_backlog(now) - kPaddingLead : kNever;
 }
 
-size_t LinkBudget::get_max_padding_size() const {
-  constexpr Duration kMaxPaddingTime = 15ms;
-  return static_cast<size_t>(probe_.value().pace.get_byte_count(kMaxPaddingTime));
+std::optional<BitRate> LinkBudget::get_pacing_limit() const {
+  if (!rate_) return std::nullopt;
+  return std::max(capacity_ * kFirstProbeGain, probe_ ? probe_->pace : BitRate());
 }
 
 }  // namespace viewcast

@@ -29,6 +29,8 @@ class LinkBudget {
   [[nodiscard]] std::optional<BitRate> get_rate() const { return rate_; }
   // The link's rate when the budget was last set.
   [[nodiscard]] BitRate get_capacity() const { return capacity_; }
+  // For LinkModel::set_pacing_limit.
+  [[nodiscard]] std::optional<BitRate> get_pacing_limit() const;
   [[nodiscard]] bool is_probing() const { return probe_.has_value(); }
 
   // These three return whether get_rate has changed.
@@ -41,8 +43,6 @@ class LinkBudget {
   void record_message(TimePoint now, size_t size);
   // The earliest time for more padding, or kNever.
   [[nodiscard]] TimePoint get_padding_time(TimePoint now) const;
-  // Requires is_probing.
-  [[nodiscard]] size_t get_max_padding_size() const;
 
  private:
   struct Probe {

@@ -20,6 +20,9 @@ constexpr Duration kStallHalfLife = 2s;
 // The rate forgets a sample after this much later service time, or this much elapsed time.
 constexpr Duration kServiceTimeConstant = 200ms;
 constexpr Duration kElapsedTimeConstant = 1s;
+constexpr Duration kMinWaitTime = 20ms;
+constexpr double kBackloggedDecay = 0.6;
+constexpr double kStaleSampleWeight = 0.01;
 constexpr BitRate kMinRate = BitRate::from_bps(50e3);
 // Keeps the sums of a viewer's times finite.
 constexpr Duration kMaxDelayChange = 60s;
@@ -55,6 +58,7 @@ std::optional<LinkModel::Delivery> LinkModel::record_acknowledgment(TimePoint no
   update_base_delay({delay, now - mark.send_time}, was_path_idle || gap == Duration::max());
   const Duration queue_time = std::min(delay - base_delay_, kMaxDelayChange);
   last_finish_time_ = std::min(mark.send_time + queue_time, now - round_trip_time_);
+  queue_time_ = queue_time;
   if (was_path_idle) record_stall(now, queue_time);
 
   // Both are lower bounds on the rate: the first includes the wait behind unmarked messages, the second idle time.
@@ -65,7 +69,19 @@ std::optional<LinkModel::Delivery> LinkModel::record_acknowledgment(TimePoint no
   const Sample all = make_sample(mark.total_size, queue_time + (mark.send_time - mark.first_send_time));
   const bool is_last_faster = last.size * to_seconds(all.service_time) > all.size * to_seconds(last.service_time);
   if (mark.size >= kMinSampleSize && gap != Duration::max()) record_sample(now, is_last_faster ? last : all);
+  update_pacing_rate();
   return Delivery{mark.send_time, arrival_time, delivered_size_};
+}
+
+void LinkModel::set_pacing_limit(std::optional<BitRate> limit) {
+  if (std::exchange(pacing_limit_, limit) != limit) update_pacing_rate();
+}
+
+void LinkModel::update_pacing_rate() {
+  pacing_rate_ = std::min(rate_, pacing_limit_.value_or(rate_));
+  if (slow_sample_)
+    pacing_rate_ = std::min(pacing_rate_, BitRate::from_transfer(slow_sample_->size, slow_sample_->service_time));
+  pacing_rate_ = std::max(pacing_rate_, kMinRate);
 }
 
 void LinkModel::update_base_delay(const BaseSample& sample, bool was_path_idle) {
@@ -75,7 +91,14 @@ void LinkModel::update_base_delay(const BaseSample& sample, bool was_path_idle) 
   }
   BaseSample& newest = base_samples_.front();
   newest = {std::min(newest.delay, sample.delay), std::min(newest.round_trip_time, sample.round_trip_time)};
-  base_delay_ = std::ranges::min(base_samples_, {}, &BaseSample::delay).delay;
+  const Duration previous_delay =
+      std::exchange(base_delay_, std::ranges::min(base_samples_, {}, &BaseSample::delay).delay);
+  if (base_delay_ > previous_delay + kMinWaitTime) {
+    // The recent service times include the longer route, so the next sample outweighs them.
+    served_size_ *= kStaleSampleWeight;
+    service_time_ *= kStaleSampleWeight;
+    slow_sample_.reset();
+  }
   round_trip_time_ = std::ranges::min(base_samples_, {}, &BaseSample::round_trip_time).round_trip_time;
 }
 
@@ -101,7 +124,9 @@ void LinkModel::record_sample(TimePoint now, const Sample& sample) {
 void LinkModel::add_to_rate(TimePoint now, const Sample& sample) {
   const double age = (to_seconds(sample.service_time) / to_seconds(kServiceTimeConstant)) +
                      (to_seconds(now - std::exchange(sample_time_, now)) / to_seconds(kElapsedTimeConstant));
-  const double decay = 1 / (1 + std::max(age, 0.0));
+  // A message that has waited behind another measures the rate exactly.
+  const bool has_waited = queue_time_ > sample.service_time + kMinWaitTime && sample.service_time > kMinIdleGap;
+  const double decay = (has_waited ? kBackloggedDecay : 1) / (1 + std::max(age, 0.0));
   served_size_ = (served_size_ * decay) + sample.size;
   service_time_ = (service_time_ * decay) + to_seconds(sample.service_time);
   rate_ = std::max(BitRate::from_bps(8 * served_size_ / service_time_), kMinRate);

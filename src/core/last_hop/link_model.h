@@ -42,6 +42,13 @@ class LinkModel {
   [[nodiscard]] bool has_rate() const { return service_time_ > 0; }
   // A cautious guess until has_rate.
   [[nodiscard]] BitRate get_rate() const { return rate_; }
+  // At most get_rate. It also allows for a fall that is not yet confirmed, and for the limit below.
+  [[nodiscard]] BitRate get_pacing_rate() const { return pacing_rate_; }
+  // A token bucket passes bursts at a rate that it cannot sustain, so a link that has been full is paced near that
+  // rate.
+  void set_pacing_limit(std::optional<BitRate> limit);
+  // Of the newest acknowledged message, with its own transfer.
+  [[nodiscard]] Duration get_queue_time() const { return queue_time_; }
   // Without queueing; 0 before the first acknowledgment.
   [[nodiscard]] Duration get_round_trip_time() const { return round_trip_time_; }
   // The time for which a message that is sent now waits behind those in flight.
@@ -76,10 +83,11 @@ class LinkModel {
   void update_base_delay(const BaseSample& sample, bool was_path_idle);
   void record_sample(TimePoint now, const Sample& sample);
   void add_to_rate(TimePoint now, const Sample& sample);
+  void update_pacing_rate();
   void record_stall(TimePoint now, Duration duration);
   [[nodiscard]] Duration get_stall_time(TimePoint now) const;
   [[nodiscard]] Duration get_transfer_time(size_t size) const {
-    return rate_.get_transfer_time(static_cast<double>(size));
+    return pacing_rate_.get_transfer_time(static_cast<double>(size));
   }
 
   std::vector<Mark> marks_;  // In flight, oldest first.
@@ -99,6 +107,9 @@ class LinkModel {
   double service_time_ = 0;
   TimePoint sample_time_;
   BitRate rate_ = BitRate::from_mbps(2);
+  BitRate pacing_rate_ = rate_;
+  std::optional<BitRate> pacing_limit_;
+  Duration queue_time_{};
   std::optional<Sample> slow_sample_;  // The previous sample, if it was either a stall or a fall of the rate.
   Duration stall_time_{};
   TimePoint stall_record_time_;

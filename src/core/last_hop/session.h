@@ -63,6 +63,7 @@ struct StreamLink {
   bool has_sent_hello = false;
   bool has_checked_versions = false;
   TimePoint last_send_time = kDistantPast;
+  TimePoint marker_time = kDistantPast;  // Of the newest paced message without frames or padding.
   bool is_move_due = false;
 
   // A batch is due when the oldest of the tracks' newest captures has passed this one.
@@ -105,6 +106,8 @@ struct ViewerSession {
   ByteVector encoded_status;
   std::vector<std::pair<StreamId, StreamAudience>> demand;  // As reported.
   BitRate link_admitted_rate;                               // link_demand.admitted_rate without the shared budgets.
+  BitRate base_rate;                                        // Of link_demand.admitted_rate, that of layer 0.
+  AddressLocation address_location = AddressLocation::kOutside;
   uint64_t refusal_count = 0;
   bool needs_layout = false;
   std::optional<DataRequest> data_request;
@@ -138,6 +141,14 @@ struct LastHopContext {
     session.is_view_stale = true;
     mark_session_due(session);
   }
+  void set_layout_need(ViewerSession& session, bool needs_layout) {
+    report.demand_change.layout_count +=
+        (needs_layout ? 1 : 0) - (std::exchange(session.needs_layout, needs_layout) ? 1 : 0);
+  }
+  void set_data_request(ViewerSession& session, std::optional<DataRequest> request) {
+    report.demand_change.catalog_count += (request ? 1 : 0) - (session.data_request ? 1 : 0);
+    session.data_request = std::move(request);
+  }
   void request_keyframe(const KeyframeRequest& request);
   [[nodiscard]] bool is_private(StreamId stream) const {
     return stream.site == site && sources.private_sources.is_camera_private(stream.camera_index);
@@ -150,6 +161,7 @@ struct LastHopContext {
   LastHopReport report;
   LastHopStatistics statistics;  // Only its totals.
   std::optional<UpstreamHeartbeat> heartbeat;
+  std::optional<LocationRules> location_rules;
   bool is_cpu_saturated = false;
 };
 

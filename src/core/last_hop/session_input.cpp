@@ -51,7 +51,7 @@ bool SessionInput::receive_acknowledgment(TimePoint now, ViewerSession& session,
   const auto delivery = link.model.record_acknowledgment(now, acknowledgment->token, acknowledgment->send_time);
   if (!delivery) return false;
   if (link.budget.record_delivery(now, *delivery, session.link_demand)) context_.mark_view_stale(session);
-  if (session.config.location == SessionLocation::kByRoundTrip &&
+  if (session.address_location == AddressLocation::kInsideWithEvidence &&
       link.lan_evidence.record_round_trip(delivery->send_time, now)) {
     ++link.near_acknowledgment_count;
     update_location(now, session);
@@ -73,10 +73,11 @@ bool SessionInput::receive_control(TimePoint now, ViewerSession& session, Topic 
     session.report = std::move(*report);
   } else if (topic == Topic::kLayoutRequest) {
     const bool needs_layout = !message.empty() && message[0] == 1;
-    if (!std::exchange(session.needs_layout, needs_layout) && needs_layout) {
+    if (!session.needs_layout && needs_layout) {
       for (const SessionState state : {SessionState::kLayout, SessionState::kDancers}) session.mark_state_due(state);
       context_.mark_session_due(session);
     }
+    context_.set_layout_need(session, needs_layout);
   } else if (topic == Topic::kDataRequest) {
     context_.mark_session_due(session);
     return tracks_.receive_request(session, message);
@@ -130,12 +131,20 @@ void SessionInput::receive_pong(TimePoint now, ViewerSession& session, std::stri
     update_location(now, session);
 }
 
+AddressLocation SessionInput::locate_session(const ViewerSessionConfig& config) const {
+  const std::optional<LocationRules>& rules = context_.location_rules;
+  if (config.location == SessionLocation::kInside) return AddressLocation::kInside;
+  if (config.location == SessionLocation::kOutside || !rules) return AddressLocation::kOutside;
+  return locate_address(config.address, config.is_guest, rules->local_networks, rules->lan_addresses);
+}
+
 void SessionInput::update_location(TimePoint now, ViewerSession& session) {
   LocationState location = LocationState::kOutside;
-  if (session.config.location == SessionLocation::kByRoundTrip && now < session.open_time + kMaxUndecidedDuration)
-    location = LocationState::kUndecided;
-  if (session.config.location == SessionLocation::kInside || session.link.lan_evidence.is_valid_at(now))
-    location = LocationState::kInside;
+  if (session.address_location == AddressLocation::kInsideWithEvidence) {
+    if (now < session.open_time + kMaxUndecidedDuration) location = LocationState::kUndecided;
+    if (session.link.lan_evidence.is_valid_at(now)) location = LocationState::kInside;
+  }
+  if (session.address_location == AddressLocation::kInside) location = LocationState::kInside;
   if (std::exchange(session.location, location) == location) return;
   if (session.needs_layout) session.mark_state_due(SessionState::kDancers);
   if (session.data_request) session.mark_state_due(SessionState::kCatalog);

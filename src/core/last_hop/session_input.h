@@ -21,6 +21,7 @@ class SessionInput {
   std::optional<std::string> take_ping(TimePoint now, ViewerSession& session);
   void receive_pong(TimePoint now, ViewerSession& session, std::string_view payload);
 
+  [[nodiscard]] AddressLocation locate_session(const ViewerSessionConfig& config) const;
   void update_location(TimePoint now, ViewerSession& session);
   void set_paused(ViewerSession& session, bool is_paused);
 

@@ -1,5 +1,6 @@
 #include "core/last_hop/session_output.h"
 
+#include "core/wire/client_messages.h"
 #include "core/wire/codec.h"
 #include "core/wire/dancer_messages.h"
 #include "core/wire/view_request.h"
@@ -11,6 +12,13 @@ ByteVector filter_dancers(const ViewerSession& session, ByteSpan value) {
   SpaceDancers dancers = decode_message<SpaceDancers>(value).value_or(SpaceDancers{});
   std::erase_if(dancers.sites, [&](const SiteDancers& entry) { return !session.is_permitted(entry.site); });
   return encode_message(dancers);
+}
+
+ByteVector filter_layout(const ViewerSession& session, ByteSpan value) {
+  SpaceLayout layout = decode_message<SpaceLayout>(value).value_or(SpaceLayout{});
+  std::erase_if(layout.sites,
+                [&](const SiteLayout& site) { return !session.is_permitted(make_site_id(site.site_name)); });
+  return encode_message(layout);
 }
 
 ByteVector filter_catalog(const ViewerSession& session, ByteSpan value) {
@@ -71,6 +79,7 @@ std::optional<ByteSpan> find_state_value(const LastHopContext& context, const Vi
       session.is_inside() && shared.private_value ? shared.private_value : shared.value;
   if (!value) return std::nullopt;
   if (session.config.permitted_sites.empty()) return *value;
+  if (state == SessionState::kLayout) return buffer = filter_layout(session, *value);
   if (state == SessionState::kDancers) return buffer = filter_dancers(session, *value);
   if (state == SessionState::kCatalog) return buffer = filter_catalog(session, *value);
   return *value;

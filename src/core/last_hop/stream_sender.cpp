@@ -20,15 +20,18 @@ constexpr Duration kMinQueueDelay = 15ms;
 constexpr Duration kMaxQueueDelay = 75ms;
 // A paced message takes this part of that queue.
 constexpr int kPartsPerQueue = 3;
+constexpr Duration kMinPartTime = 8ms;
 constexpr size_t kMinPartSize = 1000;
 // While an acknowledgment is overdue by more, further frames would only age in a queue.
-constexpr Duration kMaxFrameOverdueTime = 100ms;
+constexpr Duration kMaxFrameOverdueTime = 40ms;
 constexpr Duration kMaxPacketOverdueTime = 1s;
 // Without pacing. The first is for messages with frames, because those measure the link.
 constexpr Duration kFrameMarkInterval = 100ms;
 constexpr Duration kMarkInterval = 190ms;
 // A paced burst after this much silence starts with an empty message, whose arrival starts the burst's service time.
-constexpr Duration kMinIdleTime = 5ms;
+constexpr Duration kMinIdleTime = 7ms;
+// Such a message also shows whether a backlog that the model sees is a longer route.
+constexpr Duration kMaxMarkerInterval = 50ms;
 // An edge's viewers move after a short silence.
 constexpr Duration kEdgeHeartbeatInterval = 100ms;
 // The rest of the link's rate absorbs the variation of the frames' sizes.
@@ -47,6 +50,15 @@ Duration get_path_time(const ViewerSession& session) {
 
 bool could_be_in_time(const ViewerSession& session, TimePoint capture_time, TimePoint arrival_time) {
   return arrival_time + get_path_time(session) < capture_time + session.deadline;
+}
+
+Duration get_part_time(Duration max_queue_delay) {
+  return std::max(max_queue_delay / kPartsPerQueue, kMinPartTime);
+}
+
+bool is_marker_due(TimePoint now, const StreamLink& link, Duration backlog) {
+  return now > link.last_send_time + kMinIdleTime &&
+         (backlog == Duration() || now > link.marker_time + kMaxMarkerInterval);
 }
 
 // What waits for a session, and what its tracks are expected to bring.
@@ -138,6 +150,7 @@ StreamSender::Schedule StreamSender::make_schedule(TimePoint now, ViewerSession&
   const StreamLink& link = session.link;
   if (!link.has_sent_hello || session.phase == SessionPhase::kEnding) return {.control_time = now};
   if (session.phase != SessionPhase::kOpen || link.model.is_full()) return {};
+  session.link.model.set_pacing_limit(link.budget.get_pacing_limit());
   const Duration period = context_.sources.period;
   Survey survey;
   survey_frames(now, session, period, survey);
@@ -164,16 +177,18 @@ StreamSender::Schedule StreamSender::make_schedule(TimePoint now, ViewerSession&
     schedule.control_time = std::min(schedule.control_time, packet_time);
   }
 
-  const Duration transfer_time = get_transfer_time(session, survey.frame_size);
-  schedule.is_paced = session.link_admitted_rate < session.link_demand.requested_rate || link.budget.is_probing() ||
-                      link.partial_frame || survey.frame_size > kMaxBatchSize ||
-                      schedule.backlog + transfer_time > schedule.max_queue_delay;
+  const Duration transfer_time = link.model.get_pacing_rate().get_transfer_time(static_cast<double>(survey.frame_size));
+  schedule.is_paced =
+      session.link_admitted_rate < session.link_demand.requested_rate || link.budget.is_probing() ||
+      link.partial_frame || survey.frame_size > kMaxBatchSize ||
+      std::max(schedule.backlog + transfer_time, link.model.get_queue_time()) > schedule.max_queue_delay;
   if (overdue_time > kMaxFrameOverdueTime) return schedule;
-  const Duration part_time = schedule.max_queue_delay / kPartsPerQueue;
+  const Duration part_time = get_part_time(schedule.max_queue_delay);
   const TimePoint room_time = now + schedule.backlog - (schedule.max_queue_delay - part_time);
   if (survey.frame_size == 0) {
     // Padding keeps a shorter queue, so that it delays the next frames less.
-    schedule.padding_time = std::max(link.budget.get_padding_time(now), room_time + part_time);
+    if (link.model.get_queue_time() < 2 * part_time || link.model.get_oldest_send_time() == kNever)
+      schedule.padding_time = std::max(link.budget.get_padding_time(now), room_time + part_time);
   } else if (schedule.is_paced) {
     schedule.frame_time = room_time;
   } else if (link.is_batch_open || survey.frame_size >= kFullBatchSize ||
@@ -209,17 +224,17 @@ std::optional<StreamMessage> StreamSender::take_message(TimePoint now, ViewerSes
   if (!schedule.is_paced) {
     // Frames that wait for others also share the write of a packet.
     if (schedule.frame_time != kNever) add_all_frames(now, session);
-  } else if (has_control || (schedule.backlog == Duration() && now > link.last_send_time + kMinIdleTime)) {
+  } else if (has_control || is_marker_due(now, link, schedule.backlog)) {
+    link.marker_time = now;
     return finish_message(now, session, header_offset, /*is_paced=*/true);
   } else {
     const auto part_size =
-        static_cast<size_t>(link.model.get_rate().get_byte_count(schedule.max_queue_delay / kPartsPerQueue));
+        static_cast<size_t>(link.model.get_pacing_rate().get_byte_count(get_part_time(schedule.max_queue_delay)));
     if (schedule.frame_time <= now) {
       link.is_batch_open =
           add_paced_frames(now, session, schedule.backlog, std::clamp(part_size, kMinPartSize, kMaxBatchSize));
     } else {
-      const size_t padding_size =
-          std::clamp(std::min(part_size, link.budget.get_max_padding_size()), kMinPartSize, kPadding.size());
+      const size_t padding_size = std::clamp(part_size, kMinPartSize, kPadding.size());
       append_record_start(head_, RecordType::kPadding, padding_size);
       add_part(ByteSpan(kPadding).first(padding_size));
     }

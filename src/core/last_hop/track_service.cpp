@@ -33,7 +33,7 @@ bool TrackService::receive_request(ViewerSession& session, ByteSpan bytes) {
       !std::ranges::all_of(request->patterns, is_valid_pattern))
     return false;
   if (!session.data_request) session.mark_state_due(SessionState::kCatalog);
-  session.data_request = std::move(request);
+  context_.set_data_request(session, std::move(request));
   update_subscriptions(session);
   return true;
 }

@@ -87,6 +87,7 @@ struct InputVisitor {
     for (ViewerSession* session : sessions) context.mark_session_due(*session);
   }
 
+  void operator()(const LocationRules& /*rules*/) const {}
   void operator()(const SharedPacketPointer& /*packet*/) const {}
   void operator()(const UpstreamRepair& /*repair*/) const {}
 

@@ -5,7 +5,7 @@
 
 namespace viewcast {
 
-// Takes every input but packets and repairs, which belong to the TrackService.
+// Takes every input but packets, repairs and the LocationRules, which belong to other parts.
 void apply_upstream_input(TimePoint now, LastHopContext& context, std::span<ViewerSession* const> sessions,
                           const LastHopInput& input);
 

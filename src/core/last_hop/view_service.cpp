@@ -99,6 +99,7 @@ void ViewService::remove_view(ViewerSession& session) {
   session.request.reset();
   session.link_demand = {};
   session.link_admitted_rate = {};
+  session.base_rate = {};
   update_demand(session);
 }
 
@@ -133,9 +134,12 @@ void ViewService::update_view(TimePoint now, ViewerSession& session) {
   apply_shared_limits(session);
   session.link_admitted_rate = {};
   session.link_demand.admitted_rate = {};
+  session.base_rate = {};
   for (const LayerClaim& claim : claims_) {
     session.link_admitted_rate += claim.rate;
-    if (claim.layer < get_admitted_count(*claim.entry)) session.link_demand.admitted_rate += claim.rate;
+    if (claim.layer >= get_admitted_count(*claim.entry)) continue;
+    session.link_demand.admitted_rate += claim.rate;
+    if (claim.class_index < kFirstUpperLayerClass) session.base_rate += claim.rate;
   }
   update_statuses(now, session);
   update_subscriptions(session);
@@ -167,17 +171,18 @@ bool ViewService::apply_shared_limits(ViewerSession& session) {
   return has_changed;
 }
 
-void ViewService::apply_budgets(std::span<ViewerSession* const> sessions, std::optional<BitRate> egress_rate,
-                                std::optional<BitRate> cpu_rate) {
-  if (egress_rate || cpu_rate) {
+void ViewService::apply_budgets(std::span<ViewerSession* const> sessions,
+                                const std::optional<SharedBudget>& egress_budget,
+                                const std::optional<SharedBudget>& cpu_budget) {
+  if (egress_budget || cpu_budget) {
     for (ViewerSession* session : sessions) {
       list_link_claims(*session);
-      if (egress_rate && session->is_outside()) egress_limit_.add_claims(*session, claims_);
-      if (cpu_rate) cpu_limit_.add_claims(*session, claims_);
+      if (egress_budget && session->is_outside()) egress_limit_.add_claims(*session, claims_);
+      if (cpu_budget) cpu_limit_.add_claims(*session, claims_);
     }
   }
-  const bool has_new_egress_cutoff = egress_limit_.update_cutoff(egress_rate);
-  if (!cpu_limit_.update_cutoff(cpu_rate) && !has_new_egress_cutoff) return;
+  const bool has_new_egress_cutoff = egress_limit_.update_cutoff(egress_budget);
+  if (!cpu_limit_.update_cutoff(cpu_budget) && !has_new_egress_cutoff) return;
   for (ViewerSession* session : sessions) {
     list_link_claims(*session);
     if (apply_shared_limits(*session)) context_.mark_view_stale(*session);
@@ -200,11 +205,15 @@ LayerStatus ViewService::restrict_layer(TimePoint now, const ViewerSession& sess
     return refuse_layer(StreamState::kUnreachable,
                         RefusalDetail::make_late_frames(upstream.stream.site, context_.site, delay, session.deadline));
   }
-  if (layer >= entry.link_limit) {
+  const auto make_link_detail = [&] {
     const BitRate capacity = session.path_capacity.value_or(session.link.budget.get_capacity());
-    return refuse_layer(StreamState::kNoBandwidth,
-                        RefusalDetail::make_last_hop_full(context_.site, round_to_two_digits(capacity)));
-  }
+    return RefusalDetail::make_last_hop_full(context_.site, round_to_two_digits(capacity));
+  };
+  if (layer >= entry.link_limit) return refuse_layer(StreamState::kNoBandwidth, make_link_detail());
+  // On a full link, an admitted upper layer follows all of layer 0, and may miss its instant.
+  if (layer > 0 && session.accepts_partial_frames() && status.detail.cause == RefusalCause::kNone &&
+      session.link_admitted_rate < session.link_demand.requested_rate)
+    status.detail = make_link_detail();
   if (layer >= entry.egress_limit) return refuse_layer(StreamState::kNoBandwidth, egress_refusal_);
   if (layer >= entry.cpu_limit)
     return refuse_layer(StreamState::kNoBandwidth,

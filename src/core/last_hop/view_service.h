@@ -18,8 +18,8 @@ class ViewService {
   void update_view(TimePoint now, ViewerSession& session);
 
   // Sets the cutoffs of both shared limits, and marks the views that they change as stale.
-  void apply_budgets(std::span<ViewerSession* const> sessions, std::optional<BitRate> egress_rate,
-                     std::optional<BitRate> cpu_rate);
+  void apply_budgets(std::span<ViewerSession* const> sessions, const std::optional<SharedBudget>& egress_budget,
+                     const std::optional<SharedBudget>& cpu_budget);
   void set_egress_refusal(const RefusalDetail& detail) { egress_refusal_ = detail; }
   [[nodiscard]] const SharedLimit& get_egress_limit() const { return egress_limit_; }
   [[nodiscard]] const SharedLimit& get_cpu_limit() const { return cpu_limit_; }

@@ -37,6 +37,8 @@ class Transport::Implementation final : public SessionListener, public FrameRece
     return found == links.end() ? nullptr : found->second.get();
   }
 
+  [[nodiscard]] bool is_in_process(PeerId peer) const { return std::ranges::count(in_process_peers, peer) > 0; }
+
   void on_session_connected(TimePoint now, PeerId peer, const Identity& identity) override {
     // A viewer may use an edge of another site. That path is a last hop too, whose clock error each frame must state.
     const bool is_last_hop = (is_viewer && identity.role == Role::kEdge) || (is_edge && identity.role == Role::kViewer);
@@ -143,6 +145,8 @@ class Transport::Implementation final : public SessionListener, public FrameRece
   RateMeter relay_meter;
   std::unordered_map<PeerId, std::unique_ptr<PeerLink>> links;
   std::vector<std::unique_ptr<PeerLink>> closed_links;
+  std::vector<PeerId> in_process_peers;
+  InProcessPeers* in_process_receiver = nullptr;
   TimePoint latest_time = kDistantPast;  // Of the latest receive_datagram or advance.
 };
 
@@ -173,6 +177,11 @@ void Transport::disconnect_peer(TimePoint now, PeerId peer) {
   implementation_->sessions.disconnect_peer(now, peer);
 }
 
+void Transport::set_in_process_peers(std::vector<PeerId> peers, InProcessPeers& receiver) {
+  implementation_->in_process_peers = std::move(peers);
+  implementation_->in_process_receiver = &receiver;
+}
+
 void Transport::set_heartbeat_interval(PeerId peer, Duration interval) {
   if (auto* link = implementation_->find_link(peer))
     link->set_heartbeat_interval(implementation_->latest_time, interval);
@@ -183,11 +192,15 @@ void Transport::set_probing(PeerId peer, bool is_enabled) {
 }
 
 void Transport::set_state(TimePoint now, PeerId peer, Topic topic, ByteSpan value, bool is_urgent) {
+  if (implementation_->is_in_process(peer))
+    return implementation_->in_process_receiver->receive_message(peer, topic, value);
   if (value.size() > kMaxStateSize) return implementation_->statistics.count_drop(DropCause::kMessageOversized);
   if (auto* link = implementation_->find_link(peer)) link->get_control_sender().set_state(now, topic, value, is_urgent);
 }
 
 void Transport::send_event(TimePoint now, PeerId peer, Topic topic, ByteSpan event, bool is_redundant) {
+  if (implementation_->is_in_process(peer))
+    return implementation_->in_process_receiver->receive_message(peer, topic, event);
   if (event.size() > kMaxEventSize) return implementation_->statistics.count_drop(DropCause::kMessageOversized);
   if (auto* link = implementation_->find_link(peer))
     link->get_control_sender().send_event(now, topic, event, is_redundant);
@@ -274,6 +287,7 @@ PathStatus Transport::get_path_status(PeerId peer) const {
 }
 
 TimePoint Transport::get_last_receive_time(PeerId peer) const {
+  if (implementation_->is_in_process(peer)) return implementation_->latest_time;
   auto* link = implementation_->find_link(peer);
   return link != nullptr ? link->get_path().get_last_receive_time() : kDistantPast;
 }
@@ -287,6 +301,7 @@ TimePoint Transport::find_last_receive_time(SiteId site) const {
 }
 
 TimePoint Transport::get_acknowledged_send_time(PeerId peer) const {
+  if (implementation_->is_in_process(peer)) return implementation_->latest_time;
   auto* link = implementation_->find_link(peer);
   return link != nullptr ? implementation_->capacity.get_acknowledged_send_time(link->get_path().get_id())
                          : kDistantPast;
@@ -323,6 +338,10 @@ void Transport::charge_uplink(TimePoint now, const UplinkUsage& usage) {
 
 void Transport::set_uplink_charging(PeerId peer, bool is_enabled) {
   if (auto* link = implementation_->find_link(peer)) link->get_path().set_uplink_charging(is_enabled);
+}
+
+void Transport::charge_uplink_for_viewers(TimePoint now, size_t byte_count) {
+  implementation_->capacity.charge_uplink_bytes(now, byte_count);
 }
 
 void Transport::set_handshake_limit(std::optional<HandshakeLimit> limit) {

@@ -72,6 +72,14 @@ class TransportListener {
   virtual void on_route_added(TimePoint /*now*/, const FramePointer& /*frame*/) {}
 };
 
+// Peers of the own process. They have no session and no link, are always heard, and are sent no frames.
+class InProcessPeers {
+ public:
+  virtual ~InProcessPeers() = default;
+  // Called by set_state, also for an unchanged value, and by send_event.
+  virtual void receive_message(PeerId peer, Topic topic, ByteSpan message) = 0;
+};
+
 class Transport final : public Endpoint {
  public:
   Transport(const TransportConfig& config, SecurityProvider& security, DatagramSink& sink, TransportListener& listener);
@@ -85,6 +93,7 @@ class Transport final : public Endpoint {
   void start_dialing(TimePoint now, const SocketAddress& address);
   void stop_dialing(const SocketAddress& address);
   void disconnect_peer(TimePoint now, PeerId peer);
+  void set_in_process_peers(std::vector<PeerId> peers, InProcessPeers& receiver);
   // The longest silence toward `peer`. The default is 1 s.
   void set_heartbeat_interval(PeerId peer, Duration interval);
   // Only a path that may carry frames is probed for capacity and MTU. Off by default.
@@ -141,6 +150,8 @@ class Transport final : public Endpoint {
   void charge_uplink(TimePoint now, const UplinkUsage& usage);
   // Makes the pacer leave room for what is sent to `peer`, which belongs to the own site but is reached by its uplink.
   void set_uplink_charging(PeerId peer, bool is_enabled);
+  // The same for bytes that have reached the uplink by another socket.
+  void charge_uplink_for_viewers(TimePoint now, size_t byte_count);
   void set_handshake_limit(std::optional<HandshakeLimit> limit);
   void seed_path(TimePoint now, PeerId peer, const PathSeed& seed);
   void seed_site(TimePoint now, const SiteSeed& seed);

@@ -48,6 +48,14 @@ bool AccessControl::may_send(PeerId peer, const DataPacket& packet) const {
   return may_send(peer, packet.track.site, std::nullopt, packet.capture_time - packet.clock_error, packet.is_private);
 }
 
+std::vector<uint16_t> AccessControl::list_commanded_cameras() const {
+  std::vector<uint16_t> camera_indexes;
+  for (const AirCommand& command : air_switch_.get_state().commands) {
+    if (command.camera_index) camera_indexes.push_back(*command.camera_index);
+  }
+  return camera_indexes;
+}
+
 bool AccessControl::is_permitted(PeerId viewer, SiteId source) const {
   const Viewer& entry = viewers_.at(viewer);
   return !entry.is_expired && (entry.permitted_sites.empty() || std::ranges::count(entry.permitted_sites, source) > 0);

@@ -21,7 +21,11 @@ class AccessControl {
 
   void add_viewer(TimePoint now, PeerId peer);
   void remove_peer(PeerId peer);
-  void receive_origin(TimePoint now, PeerId peer, ByteSpan bytes) { locator_.receive_origin(now, peer, bytes); }
+  // It stands for browsers, and may get every site.
+  void add_in_process_viewer(PeerId peer, bool is_inside) {
+    viewers_.try_emplace(peer);
+    locator_.add_in_process_viewer(peer, is_inside);
+  }
   // Until the first call, every credential with an expiry counts as expired.
   void set_wall_time(std::chrono::sys_seconds time) { wall_time_ = time; }
   // Returns whether a viewer's location or permission has changed since the previous call.
@@ -38,6 +42,8 @@ class AccessControl {
   [[nodiscard]] bool is_off_air(std::optional<uint16_t> camera_index) const {
     return air_switch_.get_state().is_off_air(camera_index);
   }
+  // The cameras for which is_off_air may differ from that of the site.
+  [[nodiscard]] std::vector<uint16_t> list_commanded_cameras() const;
   [[nodiscard]] bool is_permitted(PeerId viewer, SiteId source) const;
   [[nodiscard]] bool is_outside(PeerId viewer) const { return locator_.is_outside(viewer); }
 

@@ -31,7 +31,9 @@ void StartBarrier::update_replacement(TimePoint now) {
   if (std::exchange(replacement_notice_count_, notice_count) != notice_count) {
     notice_time_ = now;
     PeerId last_peer = PeerId::kNone;
-    for (const auto& [peer, entry] : context_.peers) last_peer = std::max(last_peer, peer);
+    for (const auto& [peer, entry] : context_.peers) {
+      if (!entry.is_in_process) last_peer = std::max(last_peer, peer);
+    }
     last_peer_before_notice_ = last_peer;
   }
   const auto answers_notice = [&](const auto& answer) {

@@ -1,7 +1,7 @@
 // Decides from current evidence which viewers are inside the studio. In doubt, a viewer is outside.
 //
 // With site.local_networks, the viewer's address alone decides. Without it, a viewer needs all of:
-// - a credential without a guest's limits, which did not come in a guest's link;
+// - a credential without a guest's limits;
 // - a loopback or private address, or one in the subnet of a gateway;
 // - LanEvidence from that address. The round trip reveals a VPN or a tunnel, whose addresses are private too.
 #pragma once
@@ -10,7 +10,6 @@
 
 #include "core/base/lan_evidence.h"
 #include "core/gateway_context/gateway_context.h"
-#include "core/wire/viewer_origin.h"
 
 namespace viewcast {
 
@@ -19,8 +18,10 @@ class ViewerLocator {
   explicit ViewerLocator(GatewayContext& context) : context_(context) {}
 
   void add_viewer(TimePoint now, PeerId peer);
+  void add_in_process_viewer(PeerId peer, bool is_inside) {
+    fixed_locations_[peer] = is_inside ? Location::kInside : Location::kOutside;
+  }
   void remove_peer(PeerId peer);
-  void receive_origin(TimePoint now, PeerId peer, ByteSpan bytes);
   // Returns whether any result of is_outside has changed since the previous call.
   bool poll_changes(TimePoint now);
 
@@ -35,7 +36,6 @@ class ViewerLocator {
 
   struct Viewer {
     TimePoint undecided_end_time;
-    std::optional<ViewerOrigin> origin;
     std::array<uint8_t, 16> ip{};  // `evidence` and `location` apply only to this address.
     LanEvidence evidence;
     Location location = Location::kUndecided;
@@ -47,10 +47,11 @@ class ViewerLocator {
   void start_due_probe(TimePoint now, PeerId peer, Viewer& viewer);
   void finish_probes(TimePoint now);
   [[nodiscard]] Location get_location(PeerId peer) const;
-  [[nodiscard]] const SocketAddress& get_address(PeerId peer, const Viewer& viewer) const;
+  [[nodiscard]] const SocketAddress& get_address(PeerId peer) const;
 
   GatewayContext& context_;
   std::map<PeerId, Viewer> viewers_;
+  std::map<PeerId, Location> fixed_locations_;
   std::map<PeerId, TimePoint> probe_send_times_;  // Of the probes in flight.
   bool is_changed_ = false;
   IntervalTimer poll_timer_{50ms};

@@ -8,7 +8,7 @@ namespace viewcast {
 namespace {
 
 // One for each gateway of the longest route.
-constexpr size_t kMaxReturnPathLength = kMaxDataHopCount + 1;
+constexpr size_t kMaxReturnPathLength = kMaxDataHopCount + kMaxProxyHopCount + 1;
 
 }  // namespace
 

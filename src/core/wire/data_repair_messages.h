@@ -12,6 +12,8 @@ namespace viewcast {
 // For this time after its capture, publishers and gateways keep a message.
 inline constexpr Duration kDataLogDuration = 60s;
 inline constexpr size_t kMaxRequestedMessageCount = 32;
+// A viewer that stands for others, such as an edge, has this many entries of a return path at most.
+inline constexpr size_t kMaxProxyHopCount = 4;
 
 struct MissingDataMessage {
   uint64_t sequence = 0;

@@ -63,7 +63,6 @@ enum class Topic : uint8_t {
   kDataSubscriptions = 62,  // state, to another site's gateways: DataSubscriptions
   kDancerPositions = 63,    // state, gateway to viewer: SpaceDancers
   kStartReport = 64,        // state, between any two gateways: StartReport
-  kViewerOrigin = 65,       // state, web bridge to gateway and back: ViewerOrigin
   // Reliable subscriptions to data tracks (wire/data_repair_messages.h).
   kDataRepairRequest = 72,  // event, from a subscriber toward the publisher, hop by hop: DataRepairRequest
   kDataRepair = 73,         // event, back along the path of the request: DataRepair

@@ -1,7 +1,5 @@
 #include "daemon/edge_host/edge_host.h"
 
-#include <sys/resource.h>
-
 #include <csignal>
 #include <ctime>
 #include <set>
@@ -10,6 +8,7 @@
 #include "platform/files/file_descriptor.h"
 #include "platform/files/signal_block.h"
 #include "platform/log/log.h"
+#include "platform/runtime/descriptor_limit.h"
 #include "platform/runtime/process_clock.h"
 #include "platform/runtime/udp_host.h"
 #include "platform/security/tls_security_provider.h"
@@ -23,12 +22,8 @@ constexpr Duration kMaxDrainTime = 10s;
 
 // Each connection needs a descriptor, and the usual soft limit is 1,024.
 void raise_open_file_limit(size_t max_viewer_count) {
-  rlimit limit{};
-  check_system_call(getrlimit(RLIMIT_NOFILE, &limit), "getrlimit");
-  limit.rlim_cur = limit.rlim_max;
-  check_system_call(setrlimit(RLIMIT_NOFILE, &limit), "setrlimit");
-  if (limit.rlim_max < max_viewer_count) {
-    write_log_line("warning: the process may open {} files, which is less than edge.max_viewers = {}", limit.rlim_max,
+  if (const size_t limit = raise_descriptor_limit(); limit < max_viewer_count) {
+    write_log_line("warning: the process may open {} files, which is less than edge.max_viewers = {}", limit,
                    max_viewer_count);
   }
 }

@@ -4,8 +4,6 @@
 
 #include <set>
 
-#include "daemon/web_bridge/web_bridge.h"
-
 namespace viewcast {
 
 ConfigFollower::ConfigFollower(std::filesystem::path path, GatewayFile file, const SocketAddress& local_address,
@@ -55,7 +53,6 @@ bool ConfigFollower::poll_reload() {
 void ConfigFollower::update_config() {
   const std::set<std::string> previous_problems(config_.address_problems.begin(), config_.address_problems.end());
   config_ = apply_addresses(file_.gateway, file_.addresses, tracker_, local_address_);
-  config_.bridge_token = get_bridge_token();
   for (const std::string& problem : config_.address_problems) {
     if (!previous_problems.contains(problem)) log_lines_.push_back(problem);
   }

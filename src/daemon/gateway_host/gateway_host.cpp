@@ -24,6 +24,7 @@
 #include "platform/files/write_file.h"
 #include "platform/log/log.h"
 #include "platform/runtime/address_text.h"
+#include "platform/runtime/descriptor_limit.h"
 #include "platform/runtime/process_clock.h"
 #include "platform/runtime/udp_host.h"
 #include "platform/security/tls_security_provider.h"
@@ -114,6 +115,7 @@ class HostedGateway final : public Endpoint {
     if (maintenance_timer_.poll_expiry(now)) run_maintenance(now);
     const TimePoint air_file_time = air_file_.advance(now);
     const TimePoint next_time = std::min(gateway_.advance(now), air_file_time);
+    if (web_service_ != nullptr) web_service_->advance(now);
     revocation_worker_.request_storage();
     if (gateway_.is_stopped()) host_.request_stop();
     return std::min(next_time, maintenance_timer_.get_next_time());
@@ -132,6 +134,7 @@ class HostedGateway final : public Endpoint {
     write_log_line("[{:8.3f}] {}", to_seconds(now - start_time_), line);
   }
 
+  void set_web_service(GatewayWebService& service) { web_service_ = &service; }
   Gateway& get_gateway() { return gateway_; }
   AirEndpoint& get_air_endpoint() { return air_endpoint_; }
 
@@ -166,6 +169,7 @@ class HostedGateway final : public Endpoint {
   CameraFile camera_file_;
   KnownSiteFile known_site_file_;
   AirEndpoint air_endpoint_{gateway_, air_file_, host_};
+  GatewayWebService* web_service_ = nullptr;
   StatusLog status_log_;
   StatusRecorder status_recorder_{gateway_, host_};
   AirState logged_air_state_;
@@ -240,9 +244,11 @@ void run_gateway(const GatewayHostOptions& options) {
   for (const std::string& feature : host.get_missing_features()) hosted.write_log(read_process_clock(), feature);
   std::optional<GatewayWebService> web_service;
   if (file.http) {
+    raise_descriptor_limit();
     call_with_file_name(options.configuration_file, [&] {
       web_service.emplace(
-          load_web_settings(*file.http), credential, host.get_local_address(), file.gateway.deadline,
+          load_web_settings(*file.http, GatewayBrowsers::kMaxSessionCount + kMaxHttpConnectionCount), credential,
+          GatewayThread{hosted.get_gateway(), *security, host},
           [&](StatusPoll poll) { return read_status(std::move(poll), hosted.get_gateway(), host); },
           [&](const HttpRequest& request) { return hosted.get_air_endpoint().handle_request(request); },
           [&](const PeerCredential& viewer) {
@@ -250,6 +256,7 @@ void run_gateway(const GatewayHostOptions& options) {
                        host, [&security, viewer](TimePoint /*now*/) { return security->is_revoked(viewer); }) == true;
           });
     });
+    hosted.set_web_service(*web_service);
     hosted.write_log(read_process_clock(), "serves " + web_service->get_url());
   }
   follower.set_file_loader([&options, &web_service, serial = credential.get_serial()](const GatewayFile& new_file) {

@@ -1,2 +1,3 @@
 viewcast_add_module(gateway_web
-  DEPENDS viewcast_base viewcast_config viewcast_http viewcast_monitoring viewcast_security viewcast_web_bridge)
+  DEPENDS viewcast_base viewcast_config viewcast_gateway viewcast_gateway_context viewcast_http viewcast_last_hop
+          viewcast_log viewcast_monitoring viewcast_runtime viewcast_security viewcast_session viewcast_viewer_hub)

@@ -30,17 +30,11 @@ class DocumentSocket final : public WebSocketHandler {
   std::shared_ptr<int> counter_;
 };
 
-SocketAddress get_dialable_address(const SocketAddress& bound_address) {
-  const bool is_wildcard =
-      bound_address.ip == SocketAddress{}.ip || bound_address.ip == SocketAddress::from_ipv4(0, 0).ip;
-  return is_wildcard ? SocketAddress::from_ipv4(0x7F000001, bound_address.port) : bound_address;
-}
-
 }  // namespace
 
-GatewayWebService::GatewayWebService(WebSettings settings, Credential gateway_credential,
-                                     const SocketAddress& gateway_address, Duration deadline, StatusReader read_status,
-                                     RequestHandler handle_air_request, RevocationCheck is_revoked)
+GatewayWebService::GatewayWebService(WebSettings settings, Credential gateway_credential, const GatewayThread& thread,
+                                     StatusReader read_status, RequestHandler handle_air_request,
+                                     RevocationCheck is_revoked)
     : handle_air_request_(std::move(handle_air_request)),
       is_revoked_(std::move(is_revoked)),
       monitor_(std::move(read_status)),
@@ -48,8 +42,8 @@ GatewayWebService::GatewayWebService(WebSettings settings, Credential gateway_cr
       assets_(load_static_assets(find_asset_directory())),
       gateway_credential_(std::move(gateway_credential)),
       viewer_credential_(std::move(settings.viewer_credential)),
-      bridge_({get_dialable_address(gateway_address), site_urls_, deadline}),
-      server_(std::move(settings.server_config), *this) {}
+      browsers_(loop_, thread, gateway_credential_.get_identity(), site_urls_),
+      server_(settings.server_config, {{loop_, *this}}) {}
 
 void GatewayWebService::replace_settings(const WebSettings& settings) {
   server_.replace_config(settings.server_config, [this, credential = settings.viewer_credential] {
@@ -75,13 +69,9 @@ std::variant<Credential, HttpResponse> GatewayWebService::admit_browser(const Ht
     return make_text_response(
         401, fmt::format("the access of {} expired at {}", format_identity(identity), format_utc_time(*expiry_time)));
   }
-  if (is_revoked_({identity, credential->get_serial()})) {
+  // The check waits for the gateway's thread, and every browser's frames with it.
+  if (!browsers_.is_known_valid(*credential) && is_revoked_({identity, credential->get_serial()})) {
     return make_text_response(401, fmt::format("the access of {} is revoked", format_identity(identity)));
-  }
-  // Guests cannot exclude the studio's own browsers.
-  const size_t max_count = is_guest ? WebBridge::kMaxSessionCount * 3 / 4 : WebBridge::kMaxSessionCount;
-  if (bridge_.get_counters().session_count >= max_count) {
-    return make_text_response(503, fmt::format("{} browser sessions are open, which is the limit", max_count));
   }
   return *credential;
 }
@@ -97,6 +87,8 @@ HttpResponse GatewayWebService::handle_request(const HttpRequest& request) {
   if (path == kViewerSocketPath) {
     const auto admission = admit_browser(request);
     if (const auto* rejection = std::get_if<HttpResponse>(&admission)) return *rejection;
+    if (const auto refusal = browsers_.get_status().refusal)
+      return make_text_response(503, format_end_reason(*refusal));
     return make_text_response(400, "this path expects a WebSocket");
   }
   return make_text_response(404, assets_.empty() ? "no web pages in " + find_asset_directory().string() : "not found");
@@ -113,8 +105,9 @@ HttpResponse GatewayWebService::handle_status_request(const std::string& path) {
     return make_text_response(200, status->gateway.is_active ? "active" : "standby");
   }
   status->site_urls = site_urls_;
-  status->browser_session_count = bridge_.get_counters().session_count;
-  status->gateway.drops.push_back({"browser_backlog", bridge_.get_counters().dropped_frame_count});
+  const LastHopStatistics statistics = browsers_.get_status().statistics;
+  status->browser_session_count = statistics.session_count;
+  status->gateway.drops.push_back({"browser_backlog", statistics.dropped_frame_count});
   if (path == "/metrics")
     return {.content_type = "text/plain; version=0.0.4; charset=utf-8", .body = format_metrics(*status)};
   return {.content_type = "application/json", .body = format_status_json(*status)};
@@ -130,7 +123,7 @@ std::unique_ptr<WebSocketHandler> GatewayWebService::open_websocket(const HttpRe
   const auto admission = admit_browser(request);
   const auto* credential = std::get_if<Credential>(&admission);
   if (credential == nullptr) return nullptr;
-  return bridge_.open_session(*credential, request.client_address, std::move(notify), is_guest_token(request.token));
+  return browsers_.open_session(*credential, request.client_address, is_guest_token(request.token), std::move(notify));
 }
 
 }  // namespace viewcast

@@ -1,12 +1,12 @@
-// A gateway's HTTP listener: the pages, status, metrics, health and the browser bridge. docs/monitoring.md lists the
-// paths.
+// A gateway's HTTP listener: the pages, status, metrics, health and the browsers' sessions. docs/monitoring.md lists
+// the paths.
 #pragma once
 
 #include <variant>
 
+#include "daemon/gateway_web/gateway_browsers.h"
 #include "daemon/gateway_web/web_settings.h"
 #include "daemon/monitoring/monitor_thread.h"
-#include "daemon/web_bridge/web_bridge.h"
 #include "platform/http/http_server.h"
 #include "platform/http/static_assets.h"
 
@@ -17,10 +17,12 @@ class GatewayWebService final : HttpApplication {
   using RequestHandler = std::function<HttpResponse(const HttpRequest& request)>;
   using RevocationCheck = std::function<bool(const PeerCredential& credential)>;
 
-  // `gateway_address` is the gateway's bound UDP address. Throws InputError if the listener cannot be bound.
-  GatewayWebService(WebSettings settings, Credential gateway_credential, const SocketAddress& gateway_address,
-                    Duration deadline, StatusReader read_status, RequestHandler handle_air_request,
-                    RevocationCheck is_revoked);
+  // Call it on the gateway's thread. Throws InputError if the listener cannot be bound.
+  GatewayWebService(WebSettings settings, Credential gateway_credential, const GatewayThread& thread,
+                    StatusReader read_status, RequestHandler handle_air_request, RevocationCheck is_revoked);
+
+  // Call it on the gateway's thread, in each of its turns.
+  void advance(TimePoint now) { browsers_.advance(now); }
 
   // Thread-safe. Adopts the token, the certificate and the viewer credential, and ends the sessions of replaced ones.
   void replace_settings(const WebSettings& settings);
@@ -43,7 +45,8 @@ class GatewayWebService final : HttpApplication {
   StaticAssets assets_;
   Credential gateway_credential_;
   std::optional<Credential> viewer_credential_;
-  WebBridge bridge_;
+  EventLoop loop_;
+  GatewayBrowsers browsers_;
   HttpServer server_;  // Last, because its thread uses the other members.
 };
 

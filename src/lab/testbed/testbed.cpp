@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 #include <netinet/in.h>
 #include <sched.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 
@@ -13,6 +12,7 @@
 #include "platform/files/read_file.h"
 #include "platform/files/write_file.h"
 #include "platform/log/log.h"
+#include "platform/runtime/descriptor_limit.h"
 #include "platform/runtime/process_clock.h"
 #include "platform/runtime/udp_socket.h"
 
@@ -26,13 +26,6 @@ constexpr double kMbpsPerWorker = 1500;
 constexpr size_t kCoresPerWorker = 3;
 constexpr size_t kMaxWorkerCount = 8;
 constexpr int kInterruptedExitCode = 130;
-
-void raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 // Control traffic is not scaled, and slow links leave no trains, so a site counts for at least kMinSiteMbps.
 size_t choose_worker_count(const scenario::Scenario& scenario, const Placement& placement) {

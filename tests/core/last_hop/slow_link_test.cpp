@@ -12,7 +12,7 @@ using testing::Ge;
 
 constexpr Duration kCountedTime = 300 * kPeriod;
 constexpr int kFrameCount = 299;  // At least, in kCountedTime.
-constexpr int kAudioCount = 989;
+constexpr int kAudioCount = 987;  // Of 990. Up to three may be on their way at either end.
 const ViewerConfig kWholeFrames{};
 const ViewerConfig kPartialFrames{.accepts_partial_frames = true};
 
@@ -42,6 +42,24 @@ ShowOptions make_stream_with_audio(std::vector<size_t> layer_sizes, Duration rou
 LinkOptions make_slowing_link(double slow_mbps, Duration round_trip_time = 2ms, Duration end_time = 1h) {
   return {.get_mbps = [=](Duration time) { return time >= 3s && time < end_time ? slow_mbps : 100; },
           .get_one_way_delay = [=](Duration) { return round_trip_time / 2; }};
+}
+
+TEST(SlowLink, ThreeStudiosWithSoundAreSteadyAt1200Kbps) {
+  for (const double burst_size : {0.0, 4000.0, 16000.0}) {
+    for (const Duration delay : {1ms, 20ms}) {
+      ShowOptions options = make_six_streams();
+      for (size_t index = 0; index < 6; ++index) options.cameras[index].delay = 20ms + (index % 3 * 45ms);
+      options.audio_track_count = 2;
+      LinkOptions link = make_link(1.2, delay);
+      link.burst_size = burst_size;
+      ViewerCounts counts = count_deliveries(options, link, kPartialFrames, 6s);
+      SCOPED_TRACE(testing::Message() << burst_size << " bytes, " << delay.count() << " us");
+      EXPECT_GE(counts.audio_count, 2 * kAudioCount);
+      EXPECT_EQ(counts.stream_set_change_count, 0);
+      for (const uint16_t camera_index : {0, 1}) EXPECT_GE(counts.frames[camera_index][0], kFrameCount);
+      EXPECT_LT(counts.max_gap, 200ms);
+    }
+  }
 }
 
 TEST(SlowLink, RefusesWhatDoesNotFitAndNamesTheLastHop) {
@@ -154,6 +172,24 @@ TEST(SlowLink, ADistantOneLosesNoPacketAndItsFramesReturnAlthoughTheCongestionWi
 
 TEST(AmpleLink, ADistantOneKeepsEveryLayer) {
   EXPECT_GE(count_deliveries(make_six_streams(), make_link(100, 60ms)).frames[5][2], kFrameCount);
+}
+
+TEST(AmpleLink, ARoundTripThatRisesKeepsEveryLayer) {
+  for (const Duration delay : {40ms, 50ms, 70ms, 90ms}) {
+    LinkOptions link = make_link(100);
+    link.get_one_way_delay = [=](Duration time) { return time < 1500ms ? 5ms : delay; };
+    EXPECT_GE(count_deliveries(make_six_streams(), link).frames[5][2], 280) << delay.count();
+  }
+}
+
+TEST(AmpleLink, APageThatReadsInBurstsKeepsEveryLayer) {
+  for (const Duration interval : {30ms, 100ms, 150ms}) {
+    LinkOptions link = make_link(100);
+    link.get_read_time = [=](Duration time) { return ((time / interval) + 1) * interval; };
+    const ViewerCounts counts = count_deliveries(make_six_streams(280ms), link);
+    EXPECT_GE(counts.frames.at(5)[2], kFrameCount - 3) << interval.count();
+    EXPECT_GE(counts.instant_count, kFrameCount) << interval.count();
+  }
 }
 
 TEST(AmpleLink, AStallOfThePageRefusesNothing) {

@@ -14,7 +14,6 @@ using testing::ElementsAre;
 constexpr SocketAddress kPrivateHost = SocketAddress::from_ipv4(0xC0A80105, 0);
 constexpr SocketAddress kPublicHost = SocketAddress::from_ipv4(0xCB007105, 0);
 constexpr SocketAddress kLoopbackHost = SocketAddress::from_ipv4(0x7F000001, 0);
-constexpr uint64_t kBridgeToken = 77;
 constexpr size_t kFrameCount = 15;
 
 class AccessControlTest : public testing::Test {
@@ -152,31 +151,6 @@ TEST(LanEvidenceTest, RoundTripsThatSpanOneClockPauseAreNoEvidence) {
     evidence.record_round_trip(pause_time - 5ms + (index * 1ms), pause_time + (index * 1ms));
   }
   EXPECT_FALSE(evidence.is_valid_at(pause_time + 5ms));
-}
-
-TEST_F(AccessControlTest, ABridgedViewerIsWhereItsBrowserIs) {
-  GatewayConfig config = make_config(0);
-  config.bridge_token = kBridgeToken;
-  node_.gateway.update_config(node_.get_time(), config);
-  ScriptedPeer& viewer = connect_viewer(node_.address);
-  viewer.send_state(Topic::kViewerOrigin, ViewerOrigin{kPublicHost, true, kBridgeToken});
-  expect_location(viewer, /*is_outside=*/true);
-  viewer.send_state(Topic::kViewerOrigin, ViewerOrigin{kLoopbackHost, false, kBridgeToken});
-  expect_location(viewer, /*is_outside=*/true);
-  viewer.send_state(Topic::kViewerOrigin, ViewerOrigin{kPrivateHost, true, kBridgeToken});
-  expect_location(viewer, /*is_outside=*/false);
-  viewer.send_state(Topic::kViewerOrigin, ViewerOrigin{kPrivateHost, true, kBridgeToken, /*is_guest=*/true});
-  expect_location(viewer, /*is_outside=*/true);
-}
-
-TEST_F(AccessControlTest, AViewerCannotStateItsOwnOrigin) {
-  GatewayConfig config = make_config(0);
-  config.bridge_token = kBridgeToken;
-  node_.gateway.update_config(node_.get_time(), config);
-  ScriptedPeer& viewer = connect_viewer(kPublicHost);
-  viewer.send_state(Topic::kViewerOrigin, ViewerOrigin{kLoopbackHost, true, kBridgeToken + 1});
-  expect_location(viewer, /*is_outside=*/true);
-  EXPECT_EQ(node_.get_drop_count("unauthorized_message"), 1);
 }
 
 TEST_F(AccessControlTest, ALimitedViewerGetsOnlyTheStreamsAndLayoutsOfItsSites) {

@@ -44,4 +44,4 @@ def check_messages():
     return percent >= 98, "98% of the messages", f"{percent}%, with the state {state}"
 
 
-run_case(check_messages, expected_failure="intermittent")
+run_case(check_messages)

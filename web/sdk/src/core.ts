@@ -24,11 +24,14 @@ interface CoreExports {
   memory: WebAssembly.Memory;
   _initialize(): void;
   allocateInput(size: number): Pointer;
-  createViewer(syncScope: number, deadlineMs: number, acceptsPartialFrames: number): Pointer;
-  openSocket(socketId: number): void;
-  closeSocket(nowMs: number, socketId: number): void;
-  discardFrames(nowMs: number): void;
-  receiveMessage(nowMs: number, socketId: number): Pointer;
+  createViewer(syncScope: number, deadlineMs: number, acceptsPartialFrames: number, seed: number): Pointer;
+  addUrl(): void;
+  recordSocketOpen(nowMs: number, socketId: number): void;
+  recordSocketClose(nowMs: number, socketId: number): void;
+  recordSuspension(nowMs: number): void;
+  receiveMessage(nowMs: number, socketId: number): void;
+  reportServers(): void;
+  getSiteName(): Pointer;
   advance(nowMs: number): number;
   setRanking(nowMs: number): Pointer;
   setViewpoint(nowMs: number, ...values: number[]): Pointer;
@@ -39,21 +42,24 @@ interface CoreExports {
   pollTrackMessage(nowMs: number): void;
   reportTracks(): void;
   reportLayout(): void;
-  getActiveSocket(): number;
   getDeadlineMs(): number;
   getDropCount(cause: number): number;
 }
 
-export interface Hello {
-  siteName: string;
-  gatewayIndex: number;
-  siteUrls: string[];
+/** A connection that a gateway or an edge has accepted, or a URL without one. */
+export interface Server {
+  url: string;
+  lastError: string;
+  /** Undefined without a connection. */
+  index: number | undefined;
+  isActive: boolean;
 }
 
 /** Its functions are called from inside the core, and must not call the core. */
 export interface CoreHost {
   sendMessage(socketId: number, message: Uint8Array<ArrayBuffer>): void;
-  onHello(socketId: number, hello: Hello): void;
+  openSocket(socketId: number, url: string): void;
+  closeSocket(socketId: number): void;
 }
 
 // In the order of FrameDropCause.
@@ -86,6 +92,7 @@ export class Core {
   #frames: Frame[] = [];
   #detail: RefusalDetail | undefined;
   #event: ViewerEvent | undefined;
+  #servers: Server[] = [];
   #sites: SiteLayout[] = [];
   #tracks: TrackInfo[] = [];
   #trackMessages: (TrackMessage | TrackGap)[] = [];
@@ -109,15 +116,30 @@ export class Core {
     core.exports = instance.exports as unknown as CoreExports;
     core.exports._initialize();
     core.#writeInput(new TextEncoder().encode(ranker));
-    core.#throwIfError(core.exports.createViewer(scopeIndex, deadlineMs, acceptsPartialFrames ? 1 : 0));
+    const seed = Math.floor(Math.random() * 2 ** 31);
+    core.#throwIfError(core.exports.createViewer(scopeIndex, deadlineMs, acceptsPartialFrames ? 1 : 0, seed));
     return core;
   }
 
-  /** Returns an error message if the socket must be closed. */
-  receiveMessage(socketId: number, message: Uint8Array): string | undefined {
+  addUrl(url: string): void {
+    this.#writeInput(new TextEncoder().encode(url));
+    this.exports.addUrl();
+  }
+
+  receiveMessage(socketId: number, message: Uint8Array): void {
     this.#writeInput(message);
-    const error = this.exports.receiveMessage(performance.now(), socketId);
-    return error === 0 ? undefined : this.#readString(error);
+    this.exports.receiveMessage(performance.now(), socketId);
+  }
+
+  listServers(): Server[] {
+    this.exports.reportServers();
+    return this.#servers.splice(0);
+  }
+
+  /** Undefined until a server has accepted the viewer. */
+  getSiteName(): string | undefined {
+    const name = this.exports.getSiteName();
+    return name === 0 ? undefined : this.#readString(name);
   }
 
   setRanking(streams: readonly string[]): void {
@@ -185,12 +207,14 @@ export class Core {
     return {
       sendMessage: (socketId: number, bytes: Pointer, size: number) =>
         host.sendMessage(socketId, this.#copyBytes(bytes, size)),
-      addSiteUrl: addString,
-      onHello: (socketId: number, siteName: Pointer, gatewayIndex: number) =>
-        host.onHello(socketId, {
-          siteName: this.#readString(siteName),
-          gatewayIndex,
-          siteUrls: this.#strings.splice(0),
+      openSocket: (socketId: number, url: Pointer) => host.openSocket(socketId, this.#readString(url)),
+      closeSocket: (socketId: number) => host.closeSocket(socketId),
+      addServer: (url: Pointer, lastError: Pointer, isConnected: number, index: number, isActive: number) =>
+        this.#servers.push({
+          url: this.#readString(url),
+          lastError: this.#readString(lastError),
+          index: isConnected ? index : undefined,
+          isActive: isActive !== 0,
         }),
       addStream: addString,
       ...this.#createEventImports(),

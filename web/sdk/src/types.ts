@@ -112,7 +112,10 @@ export type ViewerEvent =
   | { type: "instant"; viewId: number; frames: Frame[]; timing: InstantTiming };
 
 export interface ViewerOptions {
-  /** The HTTP listeners of the site's gateways. One is enough if its `http.site_urls` lists the others. */
+  /**
+   * The HTTP listeners of the site's gateways, or of edges. One is enough if it lists the others. A URL may have a
+   * reverse proxy's path prefix.
+   */
   urls: readonly string[];
   /**
    * Receives each event. `pollTimeMs` is the `performance.now()` at which the event was released, and at which an

@@ -1,13 +1,12 @@
-// Drives the viewer core with WebSockets and timers. Ranking, playout and the choice of gateway are the core's.
-import { Core, type Hello } from "./core.js";
-import { GatewaySocket, type SocketListener } from "./gateway_socket.js";
+// Drives the viewer core with WebSockets and timers. Ranking, playout and the choice of server are the core's.
+import { Core } from "./core.js";
+import { GatewaySockets } from "./gateway_socket.js";
 import { SuspensionDetector } from "./suspension_detector.js";
 import type { SiteLayout, TrackInfo, ViewerOptions, ViewerStatus, Viewpoint } from "./types.js";
 
 const DEFAULT_CONNECT_TIMEOUT_MS = 10_000;
 // A timer with a longer delay fires at once.
 const MAX_CONNECT_TIMEOUT_MS = 2 ** 31 - 1;
-const MAX_GATEWAY_COUNT = 16;
 const MAX_TIMER_DELAY_MS = 1000;
 
 function callListener(call: () => void): void {
@@ -18,11 +17,18 @@ function callListener(call: () => void): void {
   }
 }
 
+// The path stays, because a reverse proxy may serve a gateway under a prefix.
+function normalizeUrl(url: string): string {
+  const { origin, pathname, protocol } = new URL(url);
+  if (protocol !== "http:" && protocol !== "https:") throw new RangeError(`URL "${url}" is neither http nor https`);
+  return origin + pathname.replace(/\/[^/]*\.html$/, "");
+}
+
 /** One viewer of a space. It works in a window and in a worker. */
 export class Viewer {
   #core!: Core;
   readonly #options: ViewerOptions;
-  readonly #sockets: GatewaySocket[] = [];
+  readonly #sockets: GatewaySockets;
   readonly #suspensionDetector = new SuspensionDetector();
   #siteName: string | undefined;
   #resolveConnection: (() => void) | undefined;
@@ -33,18 +39,29 @@ export class Viewer {
 
   private constructor(options: ViewerOptions) {
     this.#options = options;
+    this.#sockets = new GatewaySockets(options.token, {
+      onOpen: (socketId) => this.#core.exports.recordSocketOpen(performance.now(), socketId),
+      onMessage: (socketId, message) => {
+        // The core ignores a message of a socket that it has closed for a suspension.
+        this.#recoverFromSuspension();
+        this.#core.receiveMessage(socketId, message);
+        this.#deliverEvents();
+      },
+      onClose: (socketId) => {
+        this.#core.exports.recordSocketClose(performance.now(), socketId);
+        this.#deliverEvents();
+      },
+    });
   }
 
   /** Resolves once one gateway has answered. From then on the viewer reconnects and fails over by itself. */
   static async connect(options: ViewerOptions): Promise<Viewer> {
     if (options.urls.length === 0) throw new RangeError("urls is empty");
     const viewer = new Viewer(options);
-    viewer.#core = await Core.load(options, {
-      sendMessage: (socketId, message) => viewer.#findSocket(socketId)?.sendMessage(message),
-      onHello: (socketId, hello) => viewer.#receiveHello(socketId, hello),
-    });
+    viewer.#core = await Core.load(options, viewer.#sockets);
     try {
-      for (const url of options.urls) viewer.#addGateway(url);
+      for (const url of options.urls) viewer.#core.addUrl(normalizeUrl(url));
+      viewer.#deliverEvents();
       await viewer.#waitForHello(options.connectTimeoutMs ?? DEFAULT_CONNECT_TIMEOUT_MS);
     } catch (error) {
       viewer.close();
@@ -105,10 +122,7 @@ export class Viewer {
   }
 
   getStatus(): ViewerStatus {
-    const activeId = this.#core.exports.getActiveSocket();
-    const gateways = this.#sockets.flatMap(({ gatewayIndex: index, url, id }) =>
-      index === undefined ? [] : [{ index, url, isActive: id === activeId }],
-    );
+    const gateways = this.#core.listServers().flatMap(({ index, url, isActive }) => (index === undefined ? [] : [{ index, url, isActive }]));
     return {
       siteName: this.#siteName ?? "",
       deadlineMs: this.#core.exports.getDeadlineMs(),
@@ -121,46 +135,14 @@ export class Viewer {
   close(): void {
     this.#isClosed = true;
     clearTimeout(this.#timer);
-    for (const socket of this.#sockets) socket.close();
-  }
-
-  readonly #socketListener: SocketListener = {
-    onOpen: (socket) => this.#core.exports.openSocket(socket.id),
-    onMessage: (socket, message) => {
-      if (this.#recoverFromSuspension()) return undefined;
-      const error = this.#core.receiveMessage(socket.id, message);
-      if (error === undefined) this.#deliverEvents();
-      return error;
-    },
-    onClose: (socket) => {
-      this.#core.exports.closeSocket(performance.now(), socket.id);
-      this.#deliverEvents();
-    },
-  };
-
-  #addGateway(url: string): void {
-    const { hostname, origin, protocol } = new URL(url);
-    if (protocol !== "http:" && protocol !== "https:") throw new RangeError(`URL "${url}" is neither http nor https`);
-    if (this.#sockets.length >= MAX_GATEWAY_COUNT || this.#sockets.some((socket) => socket.url === origin)) return;
-    const hasSharedHost =
-      this.#siteName === undefined &&
-      this.#options.urls
-        .map((other) => new URL(other))
-        .some((other) => other.hostname === hostname && other.origin !== origin);
-    this.#sockets.push(
-      new GatewaySocket(origin, this.#options.token, this.#socketListener, this.#sockets.length, hasSharedHost),
-    );
-  }
-
-  #findSocket(socketId: number): GatewaySocket | undefined {
-    return this.#sockets.find((socket) => socket.id === socketId);
+    this.#sockets.closeAll();
   }
 
   #waitForHello(timeoutMs: number): Promise<void> {
     return new Promise((resolve, reject) => {
       const timer = setTimeout(
         () => {
-          const causes = this.#sockets.map((socket) => `${socket.url}: ${socket.lastError}`).join("; ");
+          const causes = this.#core.listServers().map((server) => `${server.url}: ${server.lastError}`).join("; ");
           const hint = "Check the token, and the gateway's http.viewer_credential and http.allowed_origins.";
           reject(new Error(`No gateway answered within ${timeoutMs} ms (${causes}). ${hint}`));
         },
@@ -173,31 +155,26 @@ export class Viewer {
     });
   }
 
-  #receiveHello(socketId: number, hello: Hello): void {
-    const socket = this.#findSocket(socketId);
-    if (socket) socket.gatewayIndex = hello.gatewayIndex;
-    this.#siteName = hello.siteName;
-    this.#resolveConnection?.();
-    // site_urls is by gateway index, and this gateway is already connected, perhaps under another name.
-    const otherUrls = hello.siteUrls.filter((_, index) => !this.#sockets.some((other) => other.gatewayIndex === index));
-    queueMicrotask(() => {
-      if (!this.#isClosed) for (const url of otherUrls) this.#addGateway(url);
-    });
-  }
-
   // Frames from before a suspension look recent on a clock that stood still, both in the core and in the sockets.
   #recoverFromSuspension(): boolean {
     if (!this.#suspensionDetector.pollSuspension()) return false;
-    this.#core.exports.discardFrames(performance.now());
-    for (const socket of this.#sockets) if (!this.#isClosed) socket.reconnect("the device was suspended");
+    this.#core.exports.recordSuspension(performance.now());
     return true;
   }
 
   // The clock is read anew for each event, so a slow listener cannot make the next instant late.
   #deliverEvents(): void {
-    while (!this.#isClosed && this.#siteName !== undefined) {
+    while (!this.#isClosed) {
       if (this.#recoverFromSuspension()) continue;
-      this.#core.exports.advance(performance.now());
+      const dueTimeMs = this.#core.exports.advance(performance.now());
+      if (this.#siteName === undefined) {
+        this.#siteName = this.#core.getSiteName();
+        if (this.#siteName === undefined) {
+          this.#setTimer(dueTimeMs);
+          return;
+        }
+        this.#resolveConnection?.();
+      }
       const message = this.#hasSubscriptions ? this.#core.pollTrackMessage() : undefined;
       if (message !== undefined) {
         callListener(() =>

@@ -1,0 +1,99 @@
+#include "daemon/gateway_web/gateway_browsers.h"
+
+#include "platform/log/log.h"
+#include "platform/runtime/process_clock.h"
+
+namespace viewcast {
+
+GatewayBrowsers::GatewayBrowsers(EventLoop& loop, const GatewayThread& thread, const Identity& gateway,
+                                 std::vector<std::string> site_urls)
+    : thread_(thread),
+      hub_(loop,
+           {.site_name = gateway.site_name,
+            .server_index = gateway.index,
+            .site_urls = std::move(site_urls),
+            .max_session_count = kMaxSessionCount,
+            .seed = generate_seed()},
+           [thread](LastHopReport report) {
+             thread.host.post_task([&gateway = thread.gateway, report = std::move(report)](TimePoint now) {
+               gateway.get_browser_service().receive_report(now, report);
+             });
+           }) {
+  thread_.gateway.attach_last_hop(*this);
+}
+
+void GatewayBrowsers::set_budget(const LastHopBudget& budget) {
+  hub_.post_task([budget](TimePoint now, LastHop& last_hop) { last_hop.set_budget(now, budget); });
+}
+
+void GatewayBrowsers::advance(TimePoint now) {
+  if (!poll_timer_.poll_expiry(now)) return;
+  check_credentials();
+  if (!is_status_pending_.exchange(true)) request_status(listing_timer_.poll_expiry(now));
+  // A refused browser retries every few seconds.
+  const uint64_t mismatch_count = hub_.get_status().statistics.version_mismatch_count;
+  if (mismatch_count > 2 * logged_mismatch_count_) {
+    logged_mismatch_count_ = mismatch_count;
+    write_log_line("a browser's viewcast package does not speak version {} of the browser protocol; upgrade it",
+                   kStreamVersions[0]);
+  }
+}
+
+void GatewayBrowsers::request_status(bool lists_sessions) {
+  hub_.post_task([this, lists_sessions](TimePoint now, LastHop& last_hop) {
+    is_status_pending_ = false;
+    auto sessions = lists_sessions ? std::optional(last_hop.list_sessions(kMaxListedSessionCount)) : std::nullopt;
+    thread_.host.post_task([&gateway = thread_.gateway, statistics = last_hop.get_statistics(now),
+                            sessions = std::move(sessions)](TimePoint /*now*/) {
+      gateway.get_browser_service().set_statistics(statistics);
+      if (sessions) gateway.get_browser_service().set_sessions(*sessions);
+    });
+  });
+}
+
+void GatewayBrowsers::check_credentials() {
+  const std::scoped_lock lock(mutex_);
+  bool has_ended_access = false;
+  std::erase_if(accesses_, [&](const auto& entry) {
+    const std::shared_ptr<Access> access = entry.second.lock();
+    if (!access) return true;
+    const PeerCredential& credential = access->credential;
+    if (!thread_.security.is_revoked(credential) && !credential.identity.limits.is_expired(read_wall_time()))
+      return false;
+    access->is_valid = false;
+    return has_ended_access = true;
+  });
+  if (has_ended_access) hub_.post_access_check();
+}
+
+bool GatewayBrowsers::is_known_valid(const Credential& credential) const {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = accesses_.find(credential.get_serial());
+  return entry != accesses_.end() && !entry->second.expired();
+}
+
+std::unique_ptr<WebSocketHandler> GatewayBrowsers::open_session(const Credential& credential,
+                                                                const SocketAddress& address, bool is_guest,
+                                                                WebSocketNotifier notify) {
+  const Identity& identity = credential.get_identity();
+  std::shared_ptr<Access> access;
+  {
+    const std::scoped_lock lock(mutex_);
+    std::weak_ptr<Access>& entry = accesses_[credential.get_serial()];
+    access = entry.lock();
+    if (!access) entry = access = std::make_shared<Access>(PeerCredential{identity, credential.get_serial()});
+  }
+  ViewerSessionConfig config{.location = SessionLocation::kByRoundTrip,
+                             .viewer_name = identity.viewer_name,
+                             .address = address,
+                             .is_guest = is_guest || identity.limits != ViewerLimits{}};
+  for (const std::string& site_name : identity.limits.site_names)
+    config.permitted_sites.push_back(make_site_id(site_name));
+  config.has_own_bid = !config.is_guest && own_bid_counter_.use_count() <= kMaxOwnBidCount;
+  auto has_access = [access, counter = config.has_own_bid ? own_bid_counter_ : nullptr] {
+    return access->is_valid.load();
+  };
+  return hub_.open_session(std::move(config), std::move(notify), std::move(has_access));
+}
+
+}  // namespace viewcast

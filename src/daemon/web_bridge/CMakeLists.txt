@@ -1,3 +1,0 @@
-viewcast_add_module(web_bridge
-  DEPENDS viewcast_base viewcast_http viewcast_link viewcast_log viewcast_runtime viewcast_security viewcast_wire
-  TEST_DEPENDS viewcast_gateway)
