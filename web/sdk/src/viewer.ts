@@ -122,7 +122,9 @@ export class Viewer {
   }
 
   getStatus(): ViewerStatus {
-    const gateways = this.#core.listServers().flatMap(({ index, url, isActive }) => (index === undefined ? [] : [{ index, url, isActive }]));
+    const gateways = this.#core
+      .listServers()
+      .flatMap(({ index, url, isActive }) => (index === undefined ? [] : [{ index, url, isActive }]));
     return {
       siteName: this.#siteName ?? "",
       deadlineMs: this.#core.exports.getDeadlineMs(),
@@ -142,7 +144,10 @@ export class Viewer {
     return new Promise((resolve, reject) => {
       const timer = setTimeout(
         () => {
-          const causes = this.#core.listServers().map((server) => `${server.url}: ${server.lastError}`).join("; ");
+          const causes = this.#core
+            .listServers()
+            .map((server) => `${server.url}: ${server.lastError}`)
+            .join("; ");
           const hint = "Check the token, and the gateway's http.viewer_credential and http.allowed_origins.";
           reject(new Error(`No gateway answered within ${timeoutMs} ms (${causes}). ${hint}`));
         },
