@@ -117,7 +117,10 @@ Duration OffsetEstimator::get_base_round_trip_time() const {
 }
 
 OffsetEstimator::Delays OffsetEstimator::get_latest_delays() const {
-  return {.outbound_us = outbound_window_.get_latest_minimum_us(),
+  VIEWCAST_ASSERT(state_ != State::kUnmeasured);
+  // An exchange that restarts the acquisition empties the windows, and may itself report no outbound packet.
+  const double outbound_us = outbound_window_.get_latest_minimum_us();
+  return {.outbound_us = std::isinf(outbound_us) ? base_.outbound_us : outbound_us,
           .inbound_us = inbound_window_.get_latest_minimum_us()};
 }
 

@@ -1,6 +1,7 @@
 #include "core/clock/peer_clock.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "core/base/error.h"
@@ -9,6 +10,7 @@ namespace viewcast {
 namespace {
 
 PathDelays round_delays(const OffsetEstimator::Delays& delays) {
+  VIEWCAST_ASSERT(std::isfinite(delays.get_round_trip_us()));
   return {.outbound = round_microseconds(delays.outbound_us), .inbound = round_microseconds(delays.inbound_us)};
 }
 
