@@ -116,6 +116,7 @@ void FrameReceiver::open_segment(TimePoint now, Segment& segment, ByteSpan first
     }
     return;
   }
+  context.store.evict_frames(now);  // After a pause, one turn receives seconds of frames.
   const FramePointer frame = context.store.add_frame(info, now);
   frame->set_route(route);
   segment.frame = frame;

@@ -42,8 +42,12 @@ void FrameSender::add_frame(TimePoint now, const FramePointer& frame, const Send
   if (path_.is_local()) path_.request_timer(now);
 }
 
+// After a pause, one turn receives and queues seconds of frames, each at its arrival time, before any can be sent.
 void FrameSender::remove_expired_transfers(TimePoint now) {
-  while (get_expiry_time() < now) retained_transfers_.pop_front();
+  for (; get_expiry_time() < now; retained_transfers_.pop_front()) {
+    // The path may have changed its queue since the transfer was added.
+    for (SendQueue* queue : {&local_queue_, &uplink_queue_}) queue->expire_transfer(now, *retained_transfers_.front());
+  }
   history_.remove_expired_runs(now);
 }
 

@@ -58,6 +58,13 @@ void SendQueue::cancel_transfers(const std::function<bool(const Transfer&)>& is_
   remove_dequeued_transfers();
 }
 
+void SendQueue::expire_transfer(TimePoint now, Transfer& transfer) {
+  const auto is_same = [&](const TransferPointer& other) { return other.get() == &transfer; };
+  if (!transfer.is_queued || std::ranges::none_of(transfers_, is_same)) return;
+  drop_if_late(now, transfer);
+  remove_dequeued_transfers();
+}
+
 TimePoint SendQueue::send_transfers(TimePoint now) {
   const TimePoint resume_time = std::exchange(uplink_resume_time_, kNever);
   if (resume_time <= now) context_.capacity.record_uplink_wakeup_delay(now - resume_time);

@@ -26,6 +26,8 @@ class SendQueue {
 
   void add_transfer(const TransferPointer& transfer);
   void cancel_transfers(const std::function<bool(const Transfer&)>& is_cancelled);
+  // Drops `transfer` if it is late, without waiting for the next call of send_transfers.
+  void expire_transfer(TimePoint now, Transfer& transfer);
   // Returns when to call it again. It must also be called when a queued frame has grown.
   TimePoint send_transfers(TimePoint now);
   [[nodiscard]] std::vector<SendJob> list_jobs(TimePoint now) const;
