@@ -57,6 +57,7 @@ public enum RefusalCause
     MissedInstants = 20,
     CameraStalled = 21,
     OutsideShareFull = 22,
+    CpuFull = 23,
 }
 
 /// <summary>See viewcast_track_state.</summary>

@@ -252,7 +252,7 @@ typedef enum viewcast_cause {
   VIEWCAST_CAUSE_PATH_TOO_LONG = 6,   /* The fastest path from site to peer_site takes delay_us. */
   VIEWCAST_CAUSE_SLOW_CAMERA = 7,     /* The camera at site needs delay_us from capture to its gateway. */
   VIEWCAST_CAUSE_PATH_LOSSY = 8,      /* The path from site to peer_site loses loss_percent of its packets. */
-  VIEWCAST_CAUSE_CLOCK_ERROR = 9,     /* The capture times of site are uncertain by delay_us. */
+  VIEWCAST_CAUSE_CLOCK_ERROR = 9,     /* The capture times of site are uncertain by delay_us; 0 if unbounded. */
   VIEWCAST_CAUSE_CAMERA_OFFLINE = 10, /* The camera does not publish to the reachable gateway of site. */
   VIEWCAST_CAUSE_PHASE_GAP = 11,      /* The camera at site captures delay_us from a delivered one at peer_site. */
   VIEWCAST_CAUSE_OFF_AIR = 12,        /* site keeps the stream to itself. */
@@ -269,7 +269,8 @@ typedef enum viewcast_cause {
   VIEWCAST_CAUSE_MISSED_INSTANTS = 20,
   VIEWCAST_CAUSE_CAMERA_STALLED = 21, /* The camera at site reports that it captures, but publishes no frames. */
   /* The viewer counts as outside the studio, and such viewers have used their share of the uplink of site. */
-  VIEWCAST_CAUSE_OUTSIDE_SHARE_FULL = 22
+  VIEWCAST_CAUSE_OUTSIDE_SHARE_FULL = 22,
+  VIEWCAST_CAUSE_CPU_FULL = 23 /* The gateway or edge at site has no CPU time left for the stream. */
 } viewcast_cause;
 
 /* The cause behind a reason, and where it is. No string is NULL; a site that is unused or unknown is empty. */

@@ -218,6 +218,14 @@ TEST_F(SourcelessTimeTest, RelayProvesASiteAfterItsDirectLinkFails) {
   EXPECT_LE(count_missed_frames("v0", "b/0", 7, 29), 0.03 * 15 * 22);
 }
 
+TEST_F(SourcelessTimeTest, RelayProvesASiteWhoseDirectRoundTripMissesTheDeadline) {
+  set_delays(0, 200, 200, 1);
+  scenario_.viewers.clear();
+  add_viewer(scenario_, 0, {"b/0"});
+  run_scenario(12);
+  EXPECT_LE(count_missed_frames("v0", "b/0", 3, 11), 2);
+}
+
 // With references, and without.
 class RouteChangeTest : public TimeTest, public testing::WithParamInterface<bool> {
  protected:

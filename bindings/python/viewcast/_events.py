@@ -43,6 +43,7 @@ class Cause(enum.Enum):
     MISSED_INSTANTS = 20
     CAMERA_STALLED = 21
     OUTSIDE_SHARE_FULL = 22
+    CPU_FULL = 23
 
     @classmethod
     def _missing_(cls, value: object) -> "Cause":

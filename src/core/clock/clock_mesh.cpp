@@ -211,39 +211,55 @@ TimeStatus ClockMesh::get_status(const TimeReference& own_reference, bool has_ti
   return status;
 }
 
-std::vector<PeerClockBound> ClockMesh::list_relayed_bounds() const {
+std::map<uint32_t, PeerClockBound> ClockMesh::chain_relayed_bounds() const {
   std::map<uint32_t, PeerClockBound> relayed_bounds;
-  const ConnectedClocks connected = list_connected_clocks();
   for (const ClockSession& session : std::views::values(sessions_)) {
     if (!is_remote_with_report(session)) continue;
     for (const PeerClockBound& third : session.get_report().relayed_clocks) {
-      if (std::ranges::binary_search(connected.clock_ids, third.clock_id)) continue;
       const PeerClockBound bound = chain_bounds(third, session.make_bound());
       if (!bound.is_valid()) continue;
       PeerClockBound& best = relayed_bounds.try_emplace(bound.clock_id, bound).first->second;
       if (bound.error < best.error) best = bound;
     }
   }
+  return relayed_bounds;
+}
+
+std::vector<PeerClockBound> ClockMesh::list_relayed_bounds() const {
+  std::map<uint32_t, PeerClockBound> relayed_bounds = chain_relayed_bounds();
+  for (const ClockSession& session : std::views::values(sessions_)) relayed_bounds.erase(session.get_report().clock_id);
   const auto bounds = std::views::values(relayed_bounds);
   return {bounds.begin(), bounds.end()};
 }
 
 std::vector<PeerClockBound> ClockMesh::list_peer_clocks(const TimeReference& own_reference) const {
   std::vector<PeerClockBound> bounds;
+  std::map<uint32_t, PeerClockBound> relayed_bounds = chain_relayed_bounds();
   for (const ClockSession& session : std::views::values(sessions_)) {
     if (!is_remote_with_report(session)) continue;
+    const auto relayed = relayed_bounds.extract(session.get_report().clock_id);
     const auto references = session.compare_trusted_references(own_reference);
-    if (!references || !session.get_estimate().causal_interval.contains(*references))
-      bounds.push_back(session.make_bound());
+    if (references && session.get_estimate().causal_interval.contains(*references)) continue;
+    bounds.push_back(relayed.empty() ? session.make_bound() : session.select_bound(relayed.mapped()));
   }
-  std::ranges::copy(list_relayed_bounds(), std::back_inserter(bounds));
+  std::ranges::copy(std::views::values(relayed_bounds), std::back_inserter(bounds));
   return bounds;
 }
 
-ConnectedClocks ClockMesh::list_connected_clocks() const {
+ConnectedClocks ClockMesh::list_connected_clocks(const ClockSession& relay,
+                                                 const std::function<bool(SiteId)>& is_routed_through_relay) const {
+  std::map<uint32_t, Duration> relayed_errors;
+  for (const PeerClockBound& third : relay.get_report().relayed_clocks)
+    relayed_errors[third.clock_id] = chain_bounds(third, relay.make_bound()).error;
   ConnectedClocks connected;
   for (const ClockSession& session : std::views::values(sessions_)) {
-    if (is_remote_with_report(session)) connected.clock_ids.push_back(session.get_report().clock_id);
+    if (!is_remote_with_report(session)) continue;
+    // Routes follow one direction's estimated delay, so they may leave a relay whose bound is still much tighter.
+    const auto error = relayed_errors.find(session.get_report().clock_id);
+    const bool is_tighter = error != relayed_errors.end() && error->second < session.make_bound().error;
+    const bool may_be_tighter = session.has_detour() && relay.make_bound().error < session.make_bound().error / 2;
+    if (!is_tighter && !may_be_tighter && !is_routed_through_relay(session.get_site()))
+      connected.clock_ids.push_back(session.get_report().clock_id);
   }
   std::ranges::sort(connected.clock_ids);
   return connected;
@@ -285,10 +301,13 @@ std::optional<Duration> ClockMesh::estimate_reference_correction(const TimeRefer
 
 std::map<SiteId, Duration> ClockMesh::compute_deadline_margins(const TimeReference& own_reference) const {
   std::map<SiteId, Duration> margins;
+  const std::map<uint32_t, PeerClockBound> relayed_bounds = chain_relayed_bounds();
   for (const ClockSession& session : std::views::values(sessions_)) {
     if (!is_remote_with_report(session)) continue;
     // A larger margin may be that of a standby's session, and would refuse frames that the viewers can prove.
-    const Duration margin = session.prove_offset(own_reference).maximum - session.get_corrected_offset();
+    Duration margin = session.prove_offset(own_reference).maximum - session.get_corrected_offset();
+    if (const auto relayed = relayed_bounds.find(session.get_report().clock_id); relayed != relayed_bounds.end())
+      margin = std::min(margin, session.select_bound(relayed->second).error);
     Duration& least_margin = margins.try_emplace(session.get_site(), margin).first->second;
     least_margin = std::min(least_margin, margin);
   }

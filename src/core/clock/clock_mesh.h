@@ -45,7 +45,9 @@ class ClockMesh {
   [[nodiscard]] std::vector<PeerClockBound> list_peer_clocks(const TimeReference& own_reference) const;
   // Those of them that a relay has proved, for gateways without a session.
   [[nodiscard]] std::vector<PeerClockBound> list_relayed_bounds() const;
-  [[nodiscard]] ConnectedClocks list_connected_clocks() const;
+  // The message for `relay`. is_routed_through_relay tells whether a site's fastest route leads through it.
+  [[nodiscard]] ConnectedClocks list_connected_clocks(const ClockSession& relay,
+                                                      const std::function<bool(SiteId)>& is_routed_through_relay) const;
   // These two are as in ClockReport. `connected` is the receiver's.
   [[nodiscard]] bool is_relaying_clocks() const { return is_relaying_clocks_; }
   [[nodiscard]] std::vector<PeerClockBound> list_relayed_clocks(const ClockSession& receiver,
@@ -63,6 +65,8 @@ class ClockMesh {
     TimePoint time;
   };
 
+  // By clock_id: the tightest bound that two sessions through a relay prove.
+  [[nodiscard]] std::map<uint32_t, PeerClockBound> chain_relayed_bounds() const;
   void remember_reference(const ClockSession& session, const TimeReference& own_reference);
   void read_clock(TimePoint now, PeerId peer, ClockSession& session);
   void correct_clock(PeerId peer, ClockSession& session, const TimeReference& own_reference);

@@ -66,7 +66,9 @@ struct ClockReport {
   }
 };
 
-// On Topic::kConnectedClocks: the other sites' gateways to which the sender has a session.
+// On Topic::kConnectedClocks: the other sites' gateways to which the sender has a session. It omits those for which the
+// receiver may relay a tighter bound: their fastest route leads through it, their own route has a detour, or its last
+// bound was tighter.
 struct ConnectedClocks {
   std::vector<uint32_t> clock_ids;  // In ascending order.
 

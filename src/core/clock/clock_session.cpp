@@ -11,6 +11,8 @@ constexpr Duration kRoundTripTolerance = 10ms;
 constexpr Duration kBaseDelayTolerance = 2ms;
 // For this long after a clock step, frames may arrive that were stamped before it.
 constexpr Duration kMaxStampAge = 2s;
+// A relay repeats its bounds well within this time.
+constexpr Duration kMaxRelayedBoundAge = 10s;
 
 }  // namespace
 
@@ -121,6 +123,22 @@ PeerClockBound ClockSession::make_bound() const {
           .offset = -offsets.get_middle(),
           .skew = static_cast<float>(-estimate_.skew),
           .error = std::min(offsets.get_error(), kMaxClockError)};
+}
+
+PeerClockBound ClockSession::select_bound(const PeerClockBound& relayed) const {
+  const PeerClockBound direct = make_bound();
+  const CaptureStamp stamp{.capture_time = direct.peer_time};
+  const TimeInterval interval = relayed.translate_stamp(stamp);
+  // The own packets show a clock step before a relay reports it.
+  const bool is_current = !estimate_.has_step_candidate &&
+                          estimate_.time >= estimate_.last_step.time + kMaxRelayedBoundAge &&
+                          interval.overlaps(direct.translate_stamp(stamp));
+  return is_current && interval.get_error() < direct.error ? relayed : direct;
+}
+
+bool ClockSession::has_detour() const {
+  return baseline_ &&
+         estimate_.delays.get_round_trip() > (2 * baseline_->delays.get_round_trip()) + kRoundTripTolerance;
 }
 
 bool ClockSession::is_plausible(const TimeInterval& references) const {

@@ -46,6 +46,10 @@ class ClockSession {
   [[nodiscard]] TimeInterval prove_offset(const TimeReference& own_reference) const;
   // What the packets alone prove, also of times that were stamped just before a clock step.
   [[nodiscard]] PeerClockBound make_bound() const;
+  // Whether the round trip has more than doubled.
+  [[nodiscard]] bool has_detour() const;
+  // The tighter of make_bound() and `relayed`, unless `relayed` may predate a clock step.
+  [[nodiscard]] PeerClockBound select_bound(const PeerClockBound& relayed) const;
   // Whether `references` needs no more asymmetry than is known, or than an ordinary route has.
   [[nodiscard]] bool is_plausible(const TimeInterval& references) const;
   // The distance of `references` from the nearer of the two offsets that is_plausible compares it with.

@@ -162,6 +162,17 @@ std::optional<TrackStatus> find_slow_route(const SiteState& site, const TreeNode
   return std::nullopt;
 }
 
+// The refusal if a coarse clock margin leaves the fastest route less than a period, and less than the margin itself,
+// for transfers and queues.
+std::optional<TrackStatus> find_tight_clock_margin(const SiteState& site, const TreeNode& node) {
+  const Duration margin = site.get_clock_margin(node.track.site);
+  const std::optional min_delay = get_min_delay(site, node.track.site, node.descriptor);
+  if (!min_delay || margin <= kAsymmetryMargin ||
+      node.demand.deadline_delay - *min_delay >= std::min(margin, node.descriptor.period))
+    return std::nullopt;
+  return TrackStatus{StreamState::kUnreachable, RefusalDetail::make_clock_error(node.track.site, margin)};
+}
+
 }  // namespace
 
 std::optional<TrackStatus> find_path_fault(const SiteState& site, const TreeNode& node) {
@@ -262,13 +273,15 @@ TrackStatus diagnose_refusal(const SiteState& site, TimePoint now, const TreeNod
     if (const std::optional resource = find_full_neighbor(site, node);
         resource && !is_unsettled && !site.get_holders(node.track).empty())
       return {StreamState::kNoBandwidth, *resource};
-    return is_unsettled ? silence : find_slow_route(site, node, last_hop).value_or(silence);
+    if (is_unsettled) return silence;
+    if (const std::optional refusal = find_slow_route(site, node, last_hop)) return *refusal;
+    return find_tight_clock_margin(site, node).value_or(silence);
   }
   // A failure on the fastest route is the cause, unless a site that holds the track would serve a higher bid.
   const auto failure = std::ranges::find(node.search.backoffs, last_hop, &ParentBackoff::parent);
   if (failure != node.search.backoffs.end() && failure->min_bid >= kInfiniteCost &&
       (cheapest->min_bid <= 0 || cheapest->is_transit))
-    return failure->refusal.value_or(silence);
+    return failure->refusal.value_or(is_unsettled ? silence : find_tight_clock_margin(site, node).value_or(silence));
   const ParentRequest* request = node.subscription.get_request();
   if (request != nullptr && request->is_refused_as(StreamState::kNoBandwidth)) {
     if (const std::optional refusal = explain_failed_request(site, node, *request)) return *refusal;

@@ -375,6 +375,18 @@ Duration Forest::get_route_delay(SiteId source) const {
   return get_min_delay(implementation_->site_, source, {}).value_or(Duration());
 }
 
+SiteId Forest::get_route_relay(SiteId source) const {
+  const auto& routes = implementation_->site_.routes;
+  const auto entry = routes.find(source);
+  return entry != routes.end() && entry->second.route.hop_count == 2 ? entry->second.last_hop : SiteId::kNone;
+}
+
+Duration Forest::get_route_delay_increase(SiteId source) const {
+  const auto& routes = implementation_->site_.routes;
+  const auto entry = routes.find(source);
+  return entry == routes.end() ? 0us : entry->second.route.delay - entry->second.least_delay;
+}
+
 std::span<const TrackDescriptor> Forest::get_layers(StreamId stream) const {
   return implementation_->site_.catalog.get_layers(stream);
 }

@@ -60,6 +60,10 @@ class Forest {
   [[nodiscard]] RefusalDetail get_refusal_detail(TrackId track) const;
   // Of the fastest path from `source`; 0 without one.
   [[nodiscard]] Duration get_route_delay(SiteId source) const;
+  // The only relay on that route, or SiteId::kNone if the route is direct or longer.
+  [[nodiscard]] SiteId get_route_relay(SiteId source) const;
+  // The part of get_route_delay that is too recent to exclude a standing queue.
+  [[nodiscard]] Duration get_route_delay_increase(SiteId source) const;
   // The source's descriptors, from layer 0; also while the stream is refused. Empty until the source has described it.
   // Both results are valid until the next call of a function that is not const.
   [[nodiscard]] std::span<const TrackDescriptor> get_layers(StreamId stream) const;

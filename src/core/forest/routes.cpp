@@ -14,6 +14,8 @@ constexpr Duration kSilenceTimeout = 250ms;
 constexpr Duration kStandbySilenceTimeout = 1300ms;
 // From a withdrawal's arrival until it leaves again: the next update of the topology, and the control queue.
 constexpr Duration kWithdrawalHopTime = 40ms;
+// Senders detect and drain a queue of their own frames within this time.
+constexpr Duration kMaxStandingQueueTime = 2s;
 
 Duration get_route_cost(const Route& route) {
   return route.delay + (kDelayHysteresis * route.hop_count);
@@ -153,6 +155,12 @@ bool update_routes(SiteState& site, TimePoint now) {
         entry.route.delay = previous.route.delay;
         entry.change_time = previous.change_time;
         entry.route.price = previous.route.price;
+      }
+      if (previous.least_delay < entry.route.delay && now < previous.least_delay_time + kMaxStandingQueueTime) {
+        entry.least_delay = previous.least_delay;
+        entry.least_delay_time = previous.least_delay_time;
+      } else {
+        entry.least_delay = entry.route.delay;
       }
     }
     entry.route.price = get_route_price(site, entry.route, site.neighbors.at(entry.last_hop));

@@ -9,6 +9,11 @@ namespace {
 // A coarse figure changes rarely, so that the status is rarely sent.
 using ReportedDelay = std::chrono::duration<int64_t, std::centi>;
 
+bool lacks_bandwidth(const TrackStatus& status) {
+  return status.state == StreamState::kNoBandwidth || status.state == StreamState::kRejoining ||
+         is_capacity_cause(status.detail.cause);
+}
+
 // The refusal if the camera and the fastest route alone exceed the viewer's deadline, or leave less than the clock
 // margin. No capacity can end it.
 std::optional<TrackStatus> find_excess_delay(SiteId source, const SiteLayer& layer, const ViewerConstraints& viewer) {
@@ -18,11 +23,17 @@ std::optional<TrackStatus> find_excess_delay(SiteId source, const SiteLayer& lay
                                           detail.cause == RefusalCause::kSlowCamera ? detail.delay : Duration());
   const Duration deadline = viewer.deadline.value_or(viewer.space_deadline);
   if (const Duration slack = deadline - publish_delay - layer.route_delay; slack >= 0us) {
-    if (layer.status.state != StreamState::kNoBandwidth || layer.clock_margin <= slack) return std::nullopt;
-    return TrackStatus{StreamState::kUnreachable, RefusalDetail::make_clock_error(source, layer.clock_margin)};
+    if (!lacks_bandwidth(layer.status) || layer.clock_margin <= slack) return std::nullopt;
+    // The margin is an upper limit, so the viewer judges the frames that still flow.
+    return TrackStatus{layer.status.state == StreamState::kFlowing ? StreamState::kFlowing : StreamState::kUnreachable,
+                       RefusalDetail::make_clock_error(source, layer.clock_margin)};
   }
+  // A recent increase is either a longer route or the queue of a full line, so it proves neither cause.
+  const Duration proved_delay = layer.route_delay - layer.route_delay_increase;
   return TrackStatus{StreamState::kUnreachable,
-                     RefusalDetail::make_excess_delay(source, viewer.site, publish_delay, layer.route_delay, deadline)};
+                     publish_delay + proved_delay > deadline
+                         ? RefusalDetail::make_excess_delay(source, viewer.site, publish_delay, proved_delay, deadline)
+                         : RefusalDetail::make_no_frames(source, viewer.site, 0s)};
 }
 
 // The refusal if the fastest route and the transfer of a key frame over the last hop exceed the viewer's deadline. The
@@ -44,17 +55,16 @@ std::optional<TrackStatus> find_slow_last_hop(const SiteLayer& layer, const View
 
 TrackStatus restrict_to_viewer(TrackId track, const SiteLayer& layer, const ViewerConstraints& viewer) {
   const std::optional excess_delay = find_excess_delay(track.site, layer, viewer);
-  const bool lacks_bandwidth = layer.status.state == StreamState::kNoBandwidth ||
-                               layer.status.state == StreamState::kRejoining ||
-                               is_capacity_cause(layer.status.detail.cause);
-  if (lacks_bandwidth && excess_delay) return *excess_delay;
+  const bool is_admitted = track.layer < viewer.last_hop_limit;
+  if (lacks_bandwidth(layer.status) && excess_delay)
+    return {is_admitted ? excess_delay->state : StreamState::kUnreachable, excess_delay->detail};
   if (is_refusal(layer.status.state)) return layer.status;
   if (viewer.deadline && layer.arrival_delay > *viewer.deadline) {
     const Duration delay = std::chrono::ceil<ReportedDelay>(layer.arrival_delay);
     return excess_delay.value_or(TrackStatus{
         StreamState::kUnreachable, RefusalDetail::make_late_frames(track.site, viewer.site, delay, *viewer.deadline)});
   }
-  if (track.layer < viewer.last_hop_limit) return find_slow_last_hop(layer, viewer).value_or(layer.status);
+  if (is_admitted) return find_slow_last_hop(layer, viewer).value_or(layer.status);
   if (excess_delay) return *excess_delay;
   if (viewer.full_uplink_capacity) {
     return {StreamState::kNoBandwidth,

@@ -15,6 +15,7 @@ struct SiteLayer {
   const TrackDescriptor* descriptor = nullptr;  // Null until the source has described the stream.
   Duration arrival_delay{};                     // From capture, of the fastest recent frame; 0 without one.
   Duration route_delay{};                       // Of the fastest path from the source.
+  Duration route_delay_increase{};              // As in Forest.
   Duration clock_margin{};                      // By how much route_delay may be too low.
   bool has_recent_source_frames = true;         // As in Forest.
 };

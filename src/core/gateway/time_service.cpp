@@ -249,10 +249,9 @@ void TimeService::advance(TimePoint now) {
   mesh_.correct_clocks(clock_.reference);
   update_clients(now, has_new_reference);
   const TimeReference current_reference = get_current_reference(now);
-  const ConnectedClocks connected = mesh_.list_connected_clocks();
   for (const PeerId peer : std::views::keys(recipients_)) {
     update_report(now, peer, current_reference);
-    send_connected_clocks(now, peer, connected);
+    send_connected_clocks(now, peer);
   }
 }
 
@@ -378,9 +377,14 @@ void TimeService::send_report(TimePoint now, PeerId peer, ClockReport report, bo
   context_.send_state(now, peer, Topic::kTimeReference, recipient.sent_report, is_urgent);
 }
 
-void TimeService::send_connected_clocks(TimePoint now, PeerId peer, const ConnectedClocks& connected) {
+void TimeService::send_connected_clocks(TimePoint now, PeerId peer) {
+  const ClockSession& session = mesh_.get_session(peer);
+  if (!session.get_report().is_relaying_clocks) return;
+  const ConnectedClocks connected = mesh_.list_connected_clocks(session, [&](SiteId site) {
+    return context_.forest && context_.forest->get_route_relay(site) == session.get_site();
+  });
   std::optional<ConnectedClocks>& sent = recipients_.at(peer).sent_clocks;
-  if (!mesh_.get_session(peer).get_report().is_relaying_clocks || sent == connected) return;
+  if (sent == connected) return;
   sent = connected;
   context_.send_state(now, peer, Topic::kConnectedClocks, connected);
 }

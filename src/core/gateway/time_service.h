@@ -81,7 +81,7 @@ class TimeService {
   // Sends a report if the last one is outdated.
   void update_report(TimePoint now, PeerId peer, const TimeReference& current_reference);
   void send_report(TimePoint now, PeerId peer, ClockReport report, bool is_urgent);
-  void send_connected_clocks(TimePoint now, PeerId peer, const ConnectedClocks& connected);
+  void send_connected_clocks(TimePoint now, PeerId peer);
   [[nodiscard]] Duration get_report_interval(TimePoint now, const Recipient& recipient) const;
 
   GatewayContext& context_;

@@ -17,6 +17,8 @@ constexpr Duration kPollInterval = 50ms;
 // A silent viewer gets no frames and has no demand. Its session, and with it its view, stays for longer.
 constexpr Duration kPauseTimeout = 3s;
 constexpr Duration kSiteSilenceTimeout = 500ms;
+// A relay withdraws a route at most 1.3 s after its last packet from the source.
+constexpr Duration kMaxStaleRouteTime = 1500ms;
 
 bool is_near_rate(BitRate rate, BitRate other) {
   constexpr double kMaxRatio = 1.1;
@@ -50,6 +52,8 @@ void ViewerService::receive_message(TimePoint now, PeerId peer, Topic topic, Byt
     std::vector<StreamStatus>& streams = report->unsynchronized_streams;
     streams.resize(std::min(streams.size(), kMaxRankingLength));
     streams.shrink_to_fit();
+    if (report->sync_scope.value_or(context_.config.sync_scope) == SyncScope::kSpace)
+      viewer.unprovable_sites.record_refusals(streams);
     viewer.report = std::move(*report);
   }
 }
@@ -109,6 +113,9 @@ void ViewerService::update_demand(TimePoint now) {
     if (!viewer.request || viewer.is_paused) continue;
     ViewDemand& view = views.emplace_back(make_view_demand(*viewer.request, viewer.last_hop_limits));
     view.viewer = peer;
+    for (StreamDemand& demand : view.streams) {
+      if (viewer.hidden_streams.contains(demand.stream)) demand.weight = get_rank_weight(kMaxRankingLength - 1);
+    }
     for (auto* demands : {&view.streams, &view.predicted}) {
       std::erase_if(*demands,
                     [&](const StreamDemand& demand) { return find_access_refusal(peer, demand.stream).has_value(); });
@@ -147,6 +154,7 @@ void ViewerService::poll_viewers(TimePoint now) {
   for (auto& [peer, viewer] : viewers_) {
     if (viewer.request) poll_viewer(now, peer, viewer, *viewer.request);
   }
+  std::erase_if(site_down_times_, [now](const auto& entry) { return now >= entry.second + kMaxStaleRouteTime; });
   context_.outside_viewer_share = outside_budget_ ? outside_budget_->get_reserved_share() : 0;
 }
 
@@ -156,8 +164,14 @@ void ViewerService::poll_viewer(TimePoint now, PeerId peer, Viewer& viewer, View
     is_demand_changed_ = true;
   }
   admit_streams(peer, viewer, request);
+  std::set<StreamId> hidden_streams = viewer.unprovable_sites.update_hidden_streams(
+      std::span(viewer.statuses).first(std::min(viewer.statuses.size(), request.ranking.size())),
+      [this](SiteId site) { return site == context_.site ? 0us : context_.forest->get_clock_margin(site); });
+  is_demand_changed_ |= hidden_streams != viewer.hidden_streams;
+  viewer.hidden_streams = std::move(hidden_streams);
   // No event tells that frames have become too late for this viewer alone, or that a site is heard again.
-  if (get_shorter_deadline(request) ||
+  const auto was_site_down = [this](StreamId stream) { return site_down_times_.contains(stream.site); };
+  if (get_shorter_deadline(request) || std::ranges::any_of(viewer.streams, was_site_down) ||
       std::ranges::count(viewer.statuses, StreamState::kUnreachable, &StreamStatus::state) > 0)
     changed_viewers_.insert(peer);
   // Nor does any tell that the last hop has become too slow for key frames, or fast enough.
@@ -228,6 +242,7 @@ void ViewerService::update_viewer(TimePoint now, PeerId peer, Viewer& viewer, co
         access_refusal ? StreamStatus{.stream = stream, .state = StreamState::kOffline, .detail = *access_refusal}
                        : get_stream_status(now, stream, request, viewer.last_hop_limits[index], capacity,
                                            viewer.uplink_limited_streams.contains(stream)));
+    if (status.detail.cause == RefusalCause::kSiteDown) site_down_times_[stream.site] = now;
     const auto previous = std::ranges::find(viewer.statuses, status.stream, &StreamStatus::stream);
     const bool was_refused = previous != viewer.statuses.end() && is_refusal(previous->state);
     if (is_refusal(status.state) && !was_refused && index < request.ranking.size()) ++viewer.refusal_count;
@@ -257,6 +272,13 @@ void ViewerService::update_subscriptions(TimePoint now, PeerId peer, const Viewe
   forwarder_.set_subscriptions(now, peer, std::move(subscriptions));
 }
 
+// The catalog of a site that is down stays as it was, and a relay that was cut off still offers its route to that site.
+bool ViewerService::has_recent_source_frames(TimePoint now, StreamId stream) const {
+  const bool may_be_down = site_down_times_.contains(stream.site) &&
+                           now >= context_.transport.find_last_receive_time(stream.site) + kSiteSilenceTimeout;
+  return !may_be_down && context_.forest->has_recent_source_frames(stream);
+}
+
 StreamStatus ViewerService::get_stream_status(TimePoint now, StreamId stream, const ViewRequest& request,
                                               uint8_t last_hop_limit, BitRate last_hop_capacity,
                                               bool is_uplink_full) const {
@@ -268,9 +290,10 @@ StreamStatus ViewerService::get_stream_status(TimePoint now, StreamId stream, co
     SiteLayer& layer = layers[track.layer];
     layer.status = {.state = forest.get_track_state(track), .detail = forest.get_refusal_detail(track)};
     const TrackHistory* history = monitor_.find_history(track);
-    layer.has_recent_source_frames = forest.has_recent_source_frames(stream);
+    layer.has_recent_source_frames = has_recent_source_frames(now, stream);
     if (stream.site != context_.site) layer.clock_margin = forest.get_clock_margin(stream.site);
     layer.route_delay = forest.get_route_delay(stream.site);
+    layer.route_delay_increase = forest.get_route_delay_increase(stream.site);
     // A site that is heard is not down, though its path fails in one direction or a queue defers its new session.
     if (layer.status.detail.cause == RefusalCause::kSiteDown &&
         now < context_.transport.find_last_receive_time(stream.site) + kSiteSilenceTimeout) {

@@ -11,6 +11,7 @@
 #include "core/forwarding/track_monitor.h"
 #include "core/forwarding/viewer_forwarder.h"
 #include "core/gateway/outside_viewer_budget.h"
+#include "core/gateway/unprovable_sites.h"
 #include "core/gateway_context/gateway_context.h"
 #include "core/gateway_context/gateway_status.h"
 #include "core/gateway_context/site_directory.h"
@@ -61,6 +62,8 @@ class ViewerService {
     std::vector<StreamStatus> statuses;         // As last sent.
     BitRate last_hop_capacity;                  // Which `statuses` assume.
     ViewerReport report;
+    UnprovableSites unprovable_sites;
+    std::set<StreamId> hidden_streams;  // As in UnprovableSites. They bid like the last rank.
     uint64_t refusal_count = 0;
     bool is_paused = false;
   };
@@ -71,6 +74,7 @@ class ViewerService {
   void admit_streams(PeerId peer, Viewer& viewer, const ViewRequest& request);
   void update_viewer(TimePoint now, PeerId peer, Viewer& viewer, const ViewRequest& request);
   void update_subscriptions(TimePoint now, PeerId peer, const Viewer& viewer, const ViewRequest& request);
+  [[nodiscard]] bool has_recent_source_frames(TimePoint now, StreamId stream) const;
   [[nodiscard]] StreamStatus get_stream_status(TimePoint now, StreamId stream, const ViewRequest& request,
                                                uint8_t last_hop_limit, BitRate last_hop_capacity,
                                                bool is_uplink_full) const;
@@ -86,6 +90,7 @@ class ViewerService {
   std::vector<ViewDemand> browser_views_;
   std::set<PeerId> changed_viewers_;
   std::set<StreamId> changed_streams_;
+  std::map<SiteId, TimePoint> site_down_times_;        // When a status last had that cause, if that was recently.
   std::optional<OutsideViewerBudget> outside_budget_;  // Of the newest poll, if a viewer was outside.
   uint64_t directory_hash_ = 0;
   bool is_demand_changed_ = false;

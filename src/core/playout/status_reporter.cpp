@@ -8,6 +8,10 @@ namespace {
 // Healthy clocks take up to this much from the deadline.
 constexpr Duration kMaxUsualClockError = 15ms;
 
+Duration get_last_hop_error(const CaptureTiming& timing) {
+  return std::max(0us, timing.viewer_stamp.clock_error - timing.gateway_stamp.clock_error);
+}
+
 }  // namespace
 
 void StatusReporter::set_gateway_status(TimePoint now, const StreamStatus& status) {
@@ -16,11 +20,10 @@ void StatusReporter::set_gateway_status(TimePoint now, const StreamStatus& statu
 }
 
 void StatusReporter::record_late_frame(TimePoint now, const CaptureTiming& timing) {
-  last_late_frame_ = {
-      .arrival_time = now,
-      .age = now - timing.capture_time,
-      .clock_error = timing.capture_time - timing.earliest_time,
-      .last_hop_error = std::max(0us, timing.viewer_stamp.clock_error - timing.gateway_stamp.clock_error)};
+  last_late_frame_ = {.arrival_time = now,
+                      .age = now - timing.capture_time,
+                      .clock_error = timing.capture_time - timing.earliest_time,
+                      .last_hop_error = get_last_hop_error(timing)};
 }
 
 // An instant's deadline counts from its earliest frame, so it may be unable to wait for a frame that is in time.
@@ -110,6 +113,14 @@ RefusalDetail StatusReporter::diagnose_delay(TimePoint now) const {
   }
   if (now < get_expiry_time(last_overtaken_frame_.arrival_time))
     return RefusalDetail::make_missed_instants(site, settings_.options.local_site, last_overtaken_frame_.age);
+  // Senders drop the larger frames if the clock error takes more than it leaves after the smaller ones have arrived.
+  const CaptureTiming& timing = buffer_.get_last_timing();
+  const Duration error = timing.capture_time - timing.earliest_time - get_last_hop_error(timing);
+  const TrackBuffer& base = buffer_.get_base_track();
+  if (now < get_expiry_time(base.get_arrival_time()) && !buffer_.is_flowing(now) && error > kMaxUsualClockError &&
+      base.get_arrival_time() > buffer_.get_delivery_time() + kObservationLifetime &&
+      base.get_latency() + (2 * error) > settings_.deadline)
+    return RefusalDetail::make_clock_error(site, error);
   return describe_silence(now);
 }
 
@@ -142,6 +153,14 @@ TimePoint StatusReporter::get_replacement_time(TimePoint now, const Refusal& ref
 }
 
 PendingRefusal StatusReporter::get_pending_refusal(TimePoint now) const {
+  const PendingRefusal pending = find_due_refusal(now);
+  if (!get_record().is_refused() || is_refused()) return pending;
+  // A transient cause expires like any other, also while its stream leaves the view or joins it again.
+  const TimePoint expiry_time = get_expiry_time(get_record().status_time) + buffer_.get_period();
+  return pending.time <= expiry_time ? pending : PendingRefusal{expiry_time, diagnose_path(now)};
+}
+
+PendingRefusal StatusReporter::find_due_refusal(TimePoint now) const {
   // The status of a stream that is leaving the view still stands, so a refusal must stay true.
   if (!buffer_.is_ranked() && !is_refused()) return {};
   const bool has_frame = buffer_.get_head() != nullptr;

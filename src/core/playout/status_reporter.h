@@ -64,6 +64,8 @@ class StatusReporter {
   [[nodiscard]] RefusalDetail diagnose_delay(TimePoint now) const;
   [[nodiscard]] RefusalDetail describe_silence(TimePoint now) const;
   [[nodiscard]] TimePoint get_expiry_time(TimePoint observation_time) const;
+  // As get_pending_refusal, but without the expiry of a transient cause.
+  [[nodiscard]] PendingRefusal find_due_refusal(TimePoint now) const;
   // From when `refusal` replaces the standing one.
   [[nodiscard]] TimePoint get_replacement_time(TimePoint now, const Refusal& refusal) const;
 

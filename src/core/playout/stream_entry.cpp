@@ -30,6 +30,20 @@ bool blocks_next_capture(const PlayoutStream& top, PlayoutStreams planned_stream
   });
 }
 
+// Whether planned_streams have all left the latest view, and the next frame of `joining`, if it is the awaited key
+// frame, would not be provably later than their instant.
+bool blocks_keyframe(const PlayoutStream& joining, const Tick& tick, PlayoutStreams planned_streams) {
+  const StreamBuffer& buffer = joining.buffer;
+  if (!buffer.is_ranked() || buffer.get_head() == nullptr || !buffer.awaits_keyframe() ||
+      buffer.has_late_keyframes(tick.first_arrival_time))
+    return false;
+  return std::ranges::all_of(planned_streams, [&](const PlayoutStream* stream) {
+    const CaptureSpread spread = measure_spread(stream->buffer.get_head()->timing, buffer.get_head()->timing);
+    return !stream->buffer.is_ranked() &&
+           spread.estimate + buffer.get_period() <= spread.worst_case - std::chrono::abs(spread.estimate);
+  });
+}
+
 }  // namespace
 
 bool can_skip_tick(const PlayoutStream& stream) {
@@ -58,6 +72,8 @@ bool EntryPause::check_tick(const Tick& tick, PlayoutStreams planned_streams, Pl
     return stream->buffer.get_stream() == awaited_stream_ && has_top_rank(stream);
   };
   if (!is_in_order || (tick.start < end_time_ && std::ranges::any_of(live_streams, is_awaited))) return true;
+  const auto is_blocked = [&](const PlayoutStream* stream) { return blocks_keyframe(*stream, tick, planned_streams); };
+  if (std::ranges::any_of(live_streams, is_blocked)) return true;
   return top != nullptr && top->buffer.is_between_captures(tick.end) && blocks_next_capture(*top, planned_streams);
 }
 

@@ -6,6 +6,7 @@
 //
 // A lower rank therefore gets a pause only if it can use it and no higher rank has a chain; otherwise the planner
 // refuses it. The top rank always gets one: until its next key frame, or just before each capture of a slower camera.
+// The streams of a previous view pause for any stream of the latest one as soon as its undecodable frames arrive.
 #pragma once
 
 #include "core/playout/synchronizer.h"

@@ -1,7 +1,5 @@
 #include "core/viewer/refusal_text.h"
 
-#include "core/base/frame_info.h"
-
 #include <algorithm>
 #include <cmath>
 
@@ -52,6 +50,8 @@ std::string format_refusal_text(const RefusalDetail& detail, std::string site_na
     case RefusalCause::kOutsideShareFull:
       return "the viewer counts as outside the studio, and " +
              format_full_resource("the share for such viewers of the uplink of " + site_name, detail);
+    case RefusalCause::kCpuFull:
+      return "the gateway or edge at " + site_name + " has no CPU time left for this stream";
     case RefusalCause::kSiteDown:
       return "no gateway of " + site_name + " can be reached";
     case RefusalCause::kPathTooLong:
@@ -71,7 +71,7 @@ std::string format_refusal_text(const RefusalDetail& detail, std::string site_na
                                        : "the requested frames from " + camera + " have not arrived";
     case RefusalCause::kClockError:
       return "the capture times of " + site_name +
-             (detail.delay > kMaxClockError / 2 ? " are unknown" : " are uncertain by " + delay) +
+             (detail.delay == Duration() ? " are unknown" : " are uncertain by " + delay) +
              (detail.peer_site == SiteId::kNone ? "" : " relative to those of " + peer_site_name) +
              "; it needs a better time reference, or its camera a tighter bound on the capture delay";
     case RefusalCause::kCameraOffline:

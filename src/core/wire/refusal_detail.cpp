@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "core/base/frame_info.h"
+
 namespace viewcast {
 
 RefusalDetail::RefusalDetail(RefusalCause new_cause, SiteId new_site, SiteId new_peer_site, Duration new_delay,
@@ -38,6 +40,10 @@ RefusalDetail RefusalDetail::make_slow_transfer(RefusalDetail bottleneck, Durati
 
 RefusalDetail RefusalDetail::make_outside_share_full(SiteId viewer_site, BitRate uplink_capacity) {
   return {RefusalCause::kOutsideShareFull, viewer_site, SiteId::kNone, {}, {}, uplink_capacity};
+}
+
+RefusalDetail RefusalDetail::make_cpu_full(SiteId site) {
+  return {RefusalCause::kCpuFull, site};
 }
 
 RefusalDetail RefusalDetail::make_site_down(SiteId site) {
@@ -97,7 +103,7 @@ RefusalDetail RefusalDetail::make_not_permitted(SiteId source) {
 }
 
 RefusalDetail RefusalDetail::make_clock_error(SiteId source, Duration error) {
-  return {RefusalCause::kClockError, source, SiteId::kNone, error};
+  return {RefusalCause::kClockError, source, SiteId::kNone, error > kMaxClockError / 2 ? Duration() : error};
 }
 
 RefusalDetail RefusalDetail::make_phase_gap(SiteId source, SiteId other_source, Duration gap) {
@@ -173,6 +179,8 @@ const char* get_cause_name(RefusalCause cause) {
       return "camera_stalled";
     case RefusalCause::kOutsideShareFull:
       return "outside_share_full";
+    case RefusalCause::kCpuFull:
+      return "cpu_full";
   }
   return "unknown";
 }

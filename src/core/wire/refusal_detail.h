@@ -40,12 +40,13 @@ enum class RefusalCause : uint8_t {
   kMissedInstants,
   kCameraStalled,
   kOutsideShareFull,
+  kCpuFull,
 };
-inline constexpr RefusalCause kLastRefusalCause = RefusalCause::kOutsideShareFull;
+inline constexpr RefusalCause kLastRefusalCause = RefusalCause::kCpuFull;
 
 constexpr bool is_capacity_cause(RefusalCause cause) {
   return (cause >= RefusalCause::kUplinkFull && cause <= RefusalCause::kLastHopFull) ||
-         cause == RefusalCause::kOutsideShareFull;
+         cause == RefusalCause::kOutsideShareFull || cause == RefusalCause::kCpuFull;
 }
 
 // Whether the cause is a steady delay, which no capacity can remove.
@@ -85,6 +86,8 @@ struct RefusalDetail {
   static RefusalDetail make_slow_transfer(RefusalDetail bottleneck, Duration delay, Duration delay_limit);
   // The viewer counts as outside its studio, and such viewers have used their share of uplink_capacity.
   static RefusalDetail make_outside_share_full(SiteId viewer_site, BitRate uplink_capacity);
+  // The gateway or edge at `site` has no CPU time left to send the layer.
+  static RefusalDetail make_cpu_full(SiteId site);
 
   // No gateway of `site` is heard, and no neighbour has a route from it.
   static RefusalDetail make_site_down(SiteId site);
@@ -113,6 +116,7 @@ struct RefusalDetail {
   // The viewer's credential excludes `source`, or has expired.
   static RefusalDetail make_not_permitted(SiteId source);
   // The capture times of `source` are uncertain by `error`, so that the deadline or the window cannot be proved.
+  // An `error` near kMaxClockError stands for no bound at all, and becomes a `delay` of 0.
   static RefusalDetail make_clock_error(SiteId source, Duration error);
   // The camera captures `gap` away from a delivered one at other_source.
   static RefusalDetail make_phase_gap(SiteId source, SiteId other_source, Duration gap);

@@ -162,6 +162,8 @@ class RefusalDiagnosis {
       case RefusalCause::kLastHopFull:
         return make_problem("last_hop_full", "viewer " + refusal.viewer->viewer_name,
                             "Connect the viewer by cable or faster Wi-Fi, or let it rank fewer streams.");
+      case RefusalCause::kCpuFull:
+        return make_problem("cpu_full", "gateway", "Give the gateway a faster core, or move viewers to another one.");
       case RefusalCause::kSiteDown:
         return make_problem("no_path", "link to " + refusal.gateway->site_name,
                             "Run `viewcast doctor` at both sites, and check their firewalls.");

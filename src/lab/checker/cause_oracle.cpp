@@ -29,6 +29,8 @@ constexpr double kLossMargin = 2;
 // Below this, loss repair delivers nearly every frame. From the second figure, heartbeats may time out.
 constexpr double kHarmfulLossPercent = 1;
 constexpr double kSilencingLossPercent = 10;
+// From this loss on, a gateway may reserve time for repair.
+constexpr double kMinLossPercent = 0.01;
 // What jitter and the hops inside both sites add to a clock error that packets prove.
 constexpr double kUnreferencedErrorMs = 10;
 
@@ -51,6 +53,7 @@ class CauseOracle::Query {
     const std::string& cause = detail_.cause;
     if (cause == "no_frames") return refute_unreachable();
     if (cause == "late_frames") return refute_lateness();
+    if (cause == "missed_instants") return refute_missed_instants();
     if (detail_.site.empty()) return "";
     if (cause == "uplink_full") return refute_full(network_.get_min_uplink_mbps(site_, window_), std::nullopt);
     if (cause == "downlink_full") return refute_full(network_.get_min_downlink_mbps(site_, window_), site_);
@@ -135,6 +138,34 @@ class CauseOracle::Query {
     return scenario_.sites[site_index].wall_clock_error_ms && viewer_site.wall_clock_error_ms && !viewer_site.is_edge();
   }
 
+  // The most by which the viewer takes a capture of any site to be earlier than it was.
+  [[nodiscard]] double get_max_capture_error_ms() const {
+    double error_ms = 0;
+    for (size_t index = 0; index < scenario_.sites.size(); ++index) {
+      const double delay_ms = get_max_path_delay_ms(index, claim_.viewer.site_index);
+      error_ms = std::max(error_ms, get_clock_error_ms(index) + (has_references(index) ? 0 : delay_ms));
+    }
+    return error_ms;
+  }
+
+  // Whether the references of `site_index` and the viewer's site are certain to keep their stated errors. A gateway
+  // takes changed delays in both directions for a step of its reference.
+  [[nodiscard]] bool has_references(size_t site_index) const {
+    const auto is_delay_change = [&](const Event& event) {
+      const auto* action = std::get_if<SetLink>(&event.action);
+      return action != nullptr && action->is_one_way && event.time_s > 0 && event.get_start_time() < window_.end;
+    };
+    return have_time_sources(site_index) &&
+           !network_.has_event({0s, window_.end}, std::mem_fn(&Event::is_any_of<SetClock>)) &&
+           std::ranges::count_if(scenario_.events, is_delay_change) < 2;
+  }
+
+  [[nodiscard]] double get_deadline_ms() const { return to_milliseconds(scenario_.get_deadline(claim_.viewer)); }
+
+  [[nodiscard]] double get_max_period_ms() const {
+    return get_max_camera_setting([](const CameraSettings& settings) { return 1000 / settings.fps; });
+  }
+
   // Whether the stream's largest frame crosses the fastest path at `mbps` with time to spare.
   [[nodiscard]] bool is_timely(double mbps) const {
     const double size = scenario_.get_max_frame_size(get_max_camera_setting(&CameraSettings::rate_factor));
@@ -142,7 +173,13 @@ class CauseOracle::Query {
     return get_publish_delay_ms() + get_max_path_delay_ms(source_, claim_.viewer.site_index) +
                (transfer_ms * kCapacityMargin) + get_clock_error_ms(source_) + get_packet_error_ms(source_) +
                kDelayMarginMs <
-           to_milliseconds(scenario_.get_deadline(claim_.viewer));
+           get_deadline_ms();
+  }
+
+  [[nodiscard]] double get_max_stream_mbps(const StreamRecord& stream) const {
+    return scenario_.stream.mbps * scenario_.rate_scale *
+           get_max_camera_setting(&CameraSettings::rate_factor, &stream) *
+           get_max_camera_setting(&CameraSettings::fps, &stream) / scenario_.stream.fps;
   }
 
   // The rate of one copy of each recently requested stream for each site that requested it, or of one copy in all for a
@@ -157,9 +194,7 @@ class CauseOracle::Query {
           const StreamRecord& record = oracle_.run_.get_stream(stream);
           if (record.site_index == site_index || record.site_index == receiver || !streams.insert(stream).second)
             continue;
-          mbps += scenario_.stream.mbps * scenario_.rate_scale *
-                  get_max_camera_setting(&CameraSettings::rate_factor, &record) *
-                  get_max_camera_setting(&CameraSettings::fps, &record) / scenario_.stream.fps;
+          mbps += get_max_stream_mbps(record);
         }
       }
     }
@@ -171,17 +206,30 @@ class CauseOracle::Query {
   }
 
   // An estimate needs kEvidenceLifetime to follow a change of the network, and heavy loss looks like a full link.
+  [[nodiscard]] bool is_estimate_uncertain() const {
+    return has_recent_outage() || has_recent_event<SetSite, SetLink, CrossTraffic, TcpTransfer>() ||
+           network_.has_impaired_link(window_, kSilencingLossPercent);
+  }
+
   [[nodiscard]] std::string refute_full(double mbps, std::optional<size_t> receiver) const {
-    if (has_recent_outage() || has_recent_event<SetSite, SetLink, CrossTraffic, TcpTransfer>()) return "";
-    if (may_be_full(mbps, receiver) || !is_timely(mbps) || network_.has_impaired_link(window_, kSilencingLossPercent))
-      return "";
+    if (is_estimate_uncertain() || may_be_full(mbps, receiver) || !is_timely(mbps)) return "";
     return fmt::format("it has {:.1f} Mbps for a demand of at most {:.1f} Mbps", mbps, get_demand_mbps(receiver, mbps));
   }
 
   // A gateway counts a viewer as outside unless its round trips are those of a LAN.
   [[nodiscard]] std::string refute_outside_share() const {
     const bool is_possible = claim_.viewer.last_hop || claim_.viewer.uses_access_line || has_recent_outage();
-    return is_possible ? "" : "the viewer is on its gateway's LAN";
+    if (!is_possible) return "the viewer is on its gateway's LAN";
+    // Such viewers together get at least the share of one more site. Each needs its own copies.
+    const double share_mbps =
+        network_.get_min_uplink_mbps(site_, window_) / static_cast<double>(scenario_.sites.size());
+    double demand_mbps = 0;
+    for (const Request& request : oracle_.requests_[site_]) {
+      for (const StreamIndex stream : request.interval.overlaps(window_) ? request.ranking : Ranking())
+        demand_mbps += get_max_stream_mbps(oracle_.run_.get_stream(stream));
+    }
+    if (is_estimate_uncertain() || demand_mbps * kCapacityMargin >= share_mbps) return "";
+    return fmt::format("its share is {:.1f} Mbps for a demand of at most {:.1f} Mbps", share_mbps, demand_mbps);
   }
 
   [[nodiscard]] std::string refute_site_down() const {
@@ -200,13 +248,19 @@ class CauseOracle::Query {
 
   // While sessions fail over, the fastest path that works may be a detour.
   [[nodiscard]] std::string refute_path_delay() const {
+    // A gateway adds up to a quarter of a period for the transfer, and a round trip for loss repair.
+    const double claimed_ms = to_milliseconds(detail_.delay);
+    const double addend_ms =
+        (get_max_period_ms() / 4) + (network_.has_impaired_link(window_, kMinLossPercent) ? 2 * claimed_ms : 0);
+    if (claimed_ms + addend_ms + get_publish_delay_ms() + get_max_capture_error_ms() + kDelayMarginMs <
+        get_deadline_ms())
+      return fmt::format("{:.0f} ms meet the deadline", claimed_ms);
     if (has_recent_outage()) return "";
     const double path_delay_ms = get_max_path_delay_ms(site_, peer_site_);
     // The space's own traffic can fill a queue, which a measured delay includes. That may raise the figure of a path
     // that is too long without it, but must not be the cause.
-    const bool may_include_own_queue =
-        path_delay_ms > to_milliseconds(scenario_.get_deadline(claim_.viewer)) - get_publish_delay_ms() &&
-        may_be_full(get_min_path_mbps(site_, peer_site_), std::nullopt);
+    const bool may_include_own_queue = path_delay_ms > get_deadline_ms() - get_publish_delay_ms() &&
+                                       may_be_full(get_min_path_mbps(site_, peer_site_), std::nullopt);
     return refute_delay(path_delay_ms +
                         std::max(get_standing_queue_ms(), may_include_own_queue ? scenario_.queue_ms : 0));
   }
@@ -239,15 +293,18 @@ class CauseOracle::Query {
   }
 
   // A change of phase gives a camera other intervals than its frame rate does. Returns whether the histories have
-  // `interval` for the stream, and a clearly shorter one for another camera.
+  // `interval` for the stream, and a clearly different one for another camera. A faster camera is between its captures
+  // in an instant of a slower one.
   [[nodiscard]] bool is_recorded_interval(Duration interval) const {
     const auto is_close = [&](Duration other) { return std::chrono::abs(other - interval) <= interval / 16; };
-    const auto is_shorter = [&](Duration other) { return other <= interval * 3 / 4; };
+    const auto is_different = [&](Duration other) {
+      return std::min(other, interval) <= std::max(other, interval) * 15 / 16;
+    };
     if (!has_recent_interval(claim_.stream, is_close)) return false;
     for (size_t site_index = 0; site_index < scenario_.sites.size(); ++site_index) {
       for (int index = 0; index < scenario_.sites[site_index].camera_count; ++index) {
         const StreamRecord& other = oracle_.run_.get_stream(oracle_.run_.get_first_stream(site_index) + index);
-        if (&other != &claim_.stream && has_recent_interval(other, is_shorter)) return true;
+        if (&other != &claim_.stream && has_recent_interval(other, is_different)) return true;
       }
     }
     return false;
@@ -255,7 +312,10 @@ class CauseOracle::Query {
 
   [[nodiscard]] std::string refute_capture_interval() const {
     if (is_recorded_interval(detail_.delay)) return "";
-    const double period_ms = get_max_camera_setting([](const CameraSettings& settings) { return 1000 / settings.fps; });
+    const double period_ms = get_max_period_ms();
+    const double min_period_ms = 1000 / get_max_camera_setting(&CameraSettings::fps);
+    if (to_milliseconds(detail_.delay) < min_period_ms * 3 / 4)
+      return fmt::format("the period is {:.0f} ms", min_period_ms);
     double max_fps = scenario_.stream.fps;
     for (const Event& event : scenario_.events) {
       if (const auto* change = std::get_if<SetCamera>(&event.action))
@@ -296,14 +356,38 @@ class CauseOracle::Query {
     return scenario_.sites[site_index].wall_clock_error_ms ? max_offset_ms : 0;
   }
 
+  // Without references, a session between the two sites bounds the error, and so do two sessions through one relay.
+  [[nodiscard]] std::string refute_unbounded_error() const {
+    if (has_recent_outage()) return "";
+    if (has_references(site_)) return "both sites have references";
+    for (size_t relay = 0; relay < scenario_.sites.size(); ++relay) {
+      if (has_session(site_, relay) && has_session(relay, claim_.viewer.site_index)) return "packets bound the error";
+    }
+    return "";
+  }
+
+  // Two sites behind NATs may be unable to connect.
+  [[nodiscard]] bool has_session(size_t first_site, size_t second_site) const {
+    if (first_site == second_site) return true;
+    if (scenario_.sites[first_site].is_behind_nat && scenario_.sites[second_site].is_behind_nat) return false;
+    const auto is_up = [](const LinkSettings& link) {
+      return link.mbps > 0 && link.loss_percent < kSilencingLossPercent;
+    };
+    return std::ranges::all_of(
+        std::array{std::pair(first_site, second_site), std::pair(second_site, first_site)}, [&](const auto& sites) {
+          const std::vector<LinkSettings> links = network_.list_link_settings(sites.first, sites.second, window_);
+          return !links.empty() && std::ranges::all_of(links, is_up);
+        });
+  }
+
   // References bound the error between their sites. Without them, the round trip does.
   [[nodiscard]] std::string refute_clock_error() const {
+    if (detail_.delay == 0us) return refute_unbounded_error();
     double max_error_ms = 0;
     for (const size_t site_index : {site_, peer_site_, source_}) {
-      const bool has_references = have_time_sources(site_index) &&
-                                  !network_.has_event({0s, window_.end}, std::mem_fn(&Event::is_any_of<SetClock>));
-      max_error_ms += get_clock_error_ms(site_index) +
-                      (has_references ? 0 : 2 * get_max_path_delay_ms(site_index, claim_.viewer.site_index));
+      max_error_ms +=
+          get_clock_error_ms(site_index) +
+          (has_references(site_index) ? 0 : 2 * get_max_path_delay_ms(site_index, claim_.viewer.site_index));
     }
     // A local stream is compared with a higher rank of any other site, which the detail does not name.
     double max_packet_error_ms = 0;
@@ -340,13 +424,19 @@ class CauseOracle::Query {
 
   // A detour can delay frames by any amount, so the stated delay has only lower bounds: the fastest path, and the
   // deadline.
-  [[nodiscard]] std::string refute_lateness() const {
+  [[nodiscard]] std::string refute_lateness(double slack_ms = 0) const {
     const double max_age_ms = to_milliseconds(detail_.delay) + get_clock_error_ms(source_) + kDelayMarginMs;
     const double min_age_ms = to_milliseconds(claim_.stream.camera.get_settings(claim_.time).publish_delay) +
                               oracle_.path_delays_.compute_delays_ms(claim_.viewer.site_index, claim_.time)[source_];
     if (max_age_ms < min_age_ms && !has_recent_outage() && !has_recent_event<SetLink, SetCamera>())
       return fmt::format("the fastest path takes {:.0f} ms", min_age_ms);
-    return max_age_ms >= to_milliseconds(scenario_.get_deadline(claim_.viewer)) ? "" : "that delay meets the deadline";
+    return max_age_ms + slack_ms >= get_deadline_ms() ? "" : "that delay meets the deadline";
+  }
+
+  // The frames meet their own deadline, but not that of an instant whose earliest frame is up to two periods older.
+  [[nodiscard]] std::string refute_missed_instants() const {
+    if (to_milliseconds(detail_.delay) > get_deadline_ms()) return "that delay misses the deadline";
+    return refute_lateness((2000 / scenario_.stream.fps) + get_max_capture_error_ms());
   }
 
   // Missing frames are an observation. But on a healthy path they may last only for lack of bandwidth.

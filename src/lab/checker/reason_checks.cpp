@@ -15,14 +15,29 @@ constexpr Duration kStatusSampleInterval = 100ms;
 // Not longer than the shortest fault that matters.
 constexpr Duration kTruthSampleInterval = 10ms;
 
-constexpr std::array<std::pair<std::string_view, std::string_view>, 21> kCauseReasonPairs{{
-    {"uplink_full", "bandwidth"},           {"outside_share_full", "bandwidth"}, {"link_full", "bandwidth"},
-    {"downlink_full", "bandwidth"},         {"last_hop_full", "bandwidth"},      {"site_down", "unreachable"},
-    {"path_too_long", "unreachable"},       {"slow_camera", "unreachable"},      {"path_lossy", "unreachable"},
-    {"clock_error", "unreachable"},         {"camera_offline", "offline"},       {"phase_gap", "unsynchronized"},
-    {"between_captures", "unsynchronized"}, {"clock_error", "unsynchronized"},   {"off_air", "offline"},
-    {"not_permitted", "offline"},           {"late_frames", "unreachable"},      {"no_frames", "unreachable"},
-    {"frame_missing", "unreachable"},       {"missed_instants", "unreachable"},  {"camera_stalled", "unreachable"},
+constexpr std::array<std::pair<std::string_view, std::string_view>, 22> kCauseReasonPairs{{
+    {"uplink_full", "bandwidth"},
+    {"outside_share_full", "bandwidth"},
+    {"link_full", "bandwidth"},
+    {"downlink_full", "bandwidth"},
+    {"last_hop_full", "bandwidth"},
+    {"site_down", "unreachable"},
+    {"path_too_long", "unreachable"},
+    {"slow_camera", "unreachable"},
+    {"path_lossy", "unreachable"},
+    {"clock_error", "unreachable"},
+    {"camera_offline", "offline"},
+    {"phase_gap", "unsynchronized"},
+    {"between_captures", "unsynchronized"},
+    {"clock_error", "unsynchronized"},
+    {"off_air", "offline"},
+    {"not_permitted", "offline"},
+    {"late_frames", "unreachable"},
+    {"no_frames", "unreachable"},
+    {"frame_missing", "unreachable"},
+    {"missed_instants", "unreachable"},
+    {"camera_stalled", "unreachable"},
+    {"cpu_full", "bandwidth"},
 }};
 
 class ReasonCheck final : public ViewerObserver {
@@ -36,7 +51,7 @@ class ReasonCheck final : public ViewerObserver {
   void on_status(StreamIndex stream, const history::StreamStatus& status,
                  const history::StreamStatus* /*previous*/) override {
     if (status.is_granted || state_.now >= state_.run.get_end_time()) return;
-    if (!has_cause(status)) {
+    if (!has_cause(stream, status)) {
       state_.report_violation("rank_order.reason", "{} is refused as \"{}\" without a cause", status.stream,
                               status.reason);
     }
@@ -54,15 +69,15 @@ class ReasonCheck final : public ViewerObserver {
   }
 
  private:
-  [[nodiscard]] bool has_cause(const history::StreamStatus& status) const {
+  [[nodiscard]] bool has_cause(StreamIndex stream, const history::StreamStatus& status) const {
     const scenario::Scenario& scenario = state_.run.get_scenario();
     if (status.reason == "offline") return has_offline_cause(scenario, status.stream, state_.now);
     if (status.reason == "unsynchronized") {
       const auto may_exceed_window = [](const scenario::Site& site) {
-        return site.rig || !site.wall_clock_error_ms || site.wall_clock_error_ms > kMaxProvingErrorMs;
+        return site.rig || site.wall_clock_error_ms > kMaxProvingErrorMs;
       };
       return (state_.viewer.sync_scope == scenario::SyncScope::kSpace &&
-              std::ranges::any_of(scenario.sites, may_exceed_window)) ||
+              (std::ranges::any_of(scenario.sites, may_exceed_window) || is_compared_by_packets(stream))) ||
              has_unsynchronized_cause(scenario, status.stream, state_.now);
     }
     if (status.reason == "keyframe") {
@@ -70,6 +85,22 @@ class ReasonCheck final : public ViewerObserver {
                                                   : scenario.stream.is_inter_coded();
     }
     return status.reason == "bandwidth" || status.reason == "unreachable";
+  }
+
+  // Whether a view that may be in effect ranks `stream` and a stream of another site, and one of the two sites lacks a
+  // time source.
+  [[nodiscard]] bool is_compared_by_packets(StreamIndex stream) const {
+    const std::optional<size_t> site_index = state_.run.get_stream(stream).site_index;
+    const auto has_source = [this](size_t index) {
+      return state_.run.get_scenario().sites[index].wall_clock_error_ms.has_value();
+    };
+    const auto is_unreferenced_pair = [&](StreamIndex other) {
+      const std::optional<size_t> other_index = state_.run.get_stream(other).site_index;
+      return site_index && other_index && site_index != other_index &&
+             !(has_source(*site_index) && has_source(*other_index));
+    };
+    return std::any_of(state_.rankings.lower_bound(state_.effective_view_id.value_or(0)), state_.rankings.end(),
+                       [&](const auto& view) { return std::ranges::any_of(view.second, is_unreferenced_pair); });
   }
 
   // A cause of a later version passes. A cause at the camera must not name another site than the stream's.
@@ -171,13 +202,26 @@ class StandingStatusCheck final : public ViewerObserver {
            (!status.is_granted && is_camera_down(scenario_, record.name, time));
   }
 
+  [[nodiscard]] bool may_own_site_be_down(Duration time) const {
+    int fault_count = 0;
+    for (size_t index = 0; index < scenario_.events.size(); ++index) {
+      const auto* fault = std::get_if<scenario::GatewayFault>(&scenario_.events[index].action);
+      if (fault != nullptr && fault->site_index == state_.viewer.site_index &&
+          get_event_interval(scenario_, index).contains(time))
+        ++fault_count;
+    }
+    return fault_count >= scenario_.sites[state_.viewer.site_index].gateway_count;
+  }
+
   [[nodiscard]] bool is_detail_false(StreamIndex stream, const history::StreamStatus& status, Duration time) const {
     const StreamRecord& record = state_.run.get_stream(stream);
     const std::string& cause = status.detail.cause;
     if (cause.empty()) return false;
     if (cause == "site_down")
       return !is_any_fault_in_force(scenario_, time) && !std::isinf(get_path_delay_ms(*record.site_index, time));
-    if (status.reason == "unreachable" && is_site_down(scenario_, *record.site_index, time)) return true;
+    // Only a running gateway of the viewer's site can observe that the source is down.
+    if (status.reason == "unreachable" && is_site_down(scenario_, *record.site_index, time))
+      return record.site_index == state_.viewer.site_index || !may_own_site_be_down(time);
     if (cause == "last_hop_full") return !state_.viewer.last_hop;
     const Duration publish_delay = record.camera.get_settings(time).publish_delay;
     if (cause == "slow_camera" || cause == "camera_stalled") return record.camera.get_pipeline_delay(time) == 0us;

@@ -74,8 +74,9 @@ class RecoveryCheck final : public ViewerObserver {
     std::erase_if(pending_, [&](const Recovery& recovery) {
       if (state_.get_running_time_since(recovery.fault_time) <= kRecoveryLimit) return false;
       const auto is_exempt = [&](StreamIndex stream) {
-        return state_.statuses.at(stream)->reason == "bandwidth" || is_unprovable(stream, recovery.fault_time) ||
-               (!recovery.was_served && is_too_late(stream, recovery.fault_time));
+        return state_.statuses.at(stream)->reason == "bandwidth" ||
+               (!recovery.was_served &&
+                (is_too_late(stream, recovery.fault_time) || is_unprovable(stream, recovery.fault_time)));
       };
       if (is_wholly_refused(state_.latest_view_id, is_exempt)) return true;
       state_.report.missed_recoveries.emplace(state_.viewer.name, recovery.fault_time);
@@ -134,14 +135,15 @@ class RecoveryCheck final : public ViewerObserver {
     return path_delay_ms > to_milliseconds(deadline - publish_delay);
   }
 
-  // Whether a site lacks a time source, and the round trip that packets then prove misses the deadline.
+  // Whether the stream is `unreachable`, a site lacks a time source, and the round trip that packets then prove misses
+  // the deadline.
   [[nodiscard]] bool is_unprovable(StreamIndex stream, Duration time) const {
     constexpr Duration kPlayoutMargin = 15ms;  // With the noise that a packet bound includes.
     const StreamRecord& record = state_.run.get_stream(stream);
     const scenario::Scenario& scenario = state_.run.get_scenario();
     const size_t viewer_site = state_.viewer.site_index;
     const size_t source_site = record.site_index.value_or(viewer_site);
-    if (source_site == viewer_site ||
+    if (state_.statuses.at(stream)->reason != "unreachable" || source_site == viewer_site ||
         (scenario.sites[source_site].wall_clock_error_ms && scenario.sites[viewer_site].wall_clock_error_ms))
       return false;
     const double forward_delay_ms = path_delays_.compute_delays_ms(viewer_site, time)[source_site];

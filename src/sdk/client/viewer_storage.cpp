@@ -7,7 +7,7 @@ namespace {
 
 static_assert(VIEWCAST_EVENT_INSTANT == static_cast<int>(ViewerEvent::Type::kInstant));
 static_assert(VIEWCAST_REASON_TIMEOUT == static_cast<int>(RefusalReason::kTimeout));
-static_assert(VIEWCAST_CAUSE_OUTSIDE_SHARE_FULL == static_cast<int>(kLastRefusalCause));
+static_assert(VIEWCAST_CAUSE_CPU_FULL == static_cast<int>(kLastRefusalCause));
 
 viewcast_camera_layout convert_camera(const CameraLayout& camera) {
   viewcast_camera_layout layout{.camera_index = camera.camera_index,

@@ -72,7 +72,24 @@ TEST_F(StreamStatusTest, CapacityDoesNotExplainADeadlineThatCannotBeProved) {
   viewer.deadline = 120ms;
   layers[0].status = {StreamState::kNoBandwidth, RefusalDetail::make_uplink_full(kSource, {})};
   layers[0].route_delay = layers[0].clock_margin = 80ms;
-  EXPECT_EQ(get_status().detail, RefusalDetail::make_clock_error(kSource, 80ms));
+  for (const StreamState state : {StreamState::kNoBandwidth, StreamState::kRejoining, StreamState::kFlowing}) {
+    layers[0].status.state = state;
+    layers[0].arrival_delay = 0ms;
+    layers.resize(1);
+    EXPECT_EQ(get_status().detail, RefusalDetail::make_clock_error(kSource, 80ms));
+    EXPECT_EQ(get_status().state, state == StreamState::kFlowing ? state : StreamState::kUnreachable);
+  }
+}
+
+TEST_F(StreamStatusTest, DelayThatMayBeAStandingQueueProvesNoLongPath) {
+  viewer.deadline = 120ms;
+  layers[0].status = {StreamState::kNoBandwidth, RefusalDetail::make_downlink_full(kViewerSite, {})};
+  layers[0].route_delay = 190ms;
+  layers[0].route_delay_increase = 100ms;
+  layers.resize(1);
+  EXPECT_EQ(get_status().detail.cause, RefusalCause::kNoFrames);
+  layers[0].route_delay_increase = 60ms;
+  EXPECT_EQ(get_status().detail, RefusalDetail::make_path_too_long(kSource, kViewerSite, 130ms, 100ms));
 }
 
 TEST_F(StreamStatusTest, CapacityExplainsNothingWhileTheSourceHasNoFrames) {

@@ -67,6 +67,16 @@ TEST_F(CoarseEntryTest, TopRankEntersWithItsNextKeyFrame) {
   EXPECT_THAT(select_deliveries('P'), SizeIs(90 - 24));
 }
 
+TEST_F(CoarseEntryTest, PreviousViewCostsTheNewOneNoKeyFrame) {
+  request_view(0ms, "x");
+  send_frames("x", {.end_tick = 90, .keyframe_interval = 30});
+  request_view(1s, "P");
+  describe_stream(1002ms, 'P', {{.is_inter_coded = true}});
+  send_frames("P", {.first_tick = 16, .end_tick = 90, .keyframe_interval = 21, .error_bound = 70ms});
+  run_until(get_tick_time(91));
+  EXPECT_THAT(select_deliveries('P'), SizeIs(90 - 21));
+}
+
 TEST_F(PlayoutTest, ApplicationsKeyFrameRequestLastsUntilOneIsDelivered) {
   request_view(0ms, "A");
   send_frames("A", {.end_tick = 30, .keyframe_interval = 20});

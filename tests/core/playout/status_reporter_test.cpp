@@ -42,7 +42,7 @@ TEST_F(StatusReporterTest, AnObservationExpiresASecondAfterItsLastRenewal) {
 }
 
 TEST_F(StatusReporterTest, AnExpiredFigureIsReplaced) {
-  schedule_refusal(10ms, StreamState::kUnreachable, RefusalDetail::make_clock_error(source_, 60s));
+  schedule_refusal(10ms, StreamState::kUnreachable, RefusalDetail::make_clock_error(source_, 6s));
   schedule_refusal(100ms, StreamState::kUnreachable, RefusalDetail::make_clock_error(source_, 90ms));
   run_until(TimePoint(1020ms));
   EXPECT_EQ(get_last_detail('A').delay, 90ms);

@@ -64,8 +64,51 @@ TEST_F(CauseOracleTest, RefutesAPathThatIsTooLongOnlyWithItsQueue) {
 }
 
 TEST_F(CauseOracleTest, RefutesOutsideShareFull) {
+  scenario_.sites[0].uplink_mbps = 4;
   expect_true_only_with("bandwidth", {"outside_share_full", "a"},
                         [&] { scenario_.viewers[0].last_hop = {.mbps = 40}; });
+}
+
+TEST_F(CauseOracleTest, RefutesOutsideShareFullOnAnAmpleUplink) {
+  scenario_.viewers[0].last_hop = {.mbps = 40};
+  expect_true_only_with("bandwidth", {"outside_share_full", "a"}, [&] { scenario_.sites[0].uplink_mbps = 4; });
+}
+
+TEST_F(CauseOracleTest, RefutesPathTooLongWithADelayThatMeetsTheDeadline) {
+  expect_true_only_with("unreachable", {"path_too_long", "b", "a", 30ms},
+                        [&] { scenario_.events = {{1, {}, SetCamera{"b/2", 270}}}; });
+}
+
+TEST_F(CauseOracleTest, RefutesMissedInstantsFarFromTheDeadline) {
+  expect_true_only_with("unreachable", {"missed_instants", "b", "a", 40ms},
+                        [&] { scenario_.viewers[0].deadline_ms = 140; });
+}
+
+TEST_F(CauseOracleTest, RefutesMissedInstantsBeyondTheDeadline) {
+  expect_true_only_with("unreachable", {"missed_instants", "b", "a", 310ms}, [&] { scenario_.deadline_ms = 320; });
+}
+
+TEST_F(CauseOracleTest, RefutesAnUnboundedClockErrorThatPacketsBound) {
+  for (Site& site : scenario_.sites) site.wall_clock_error_ms.reset();
+  expect_true_only_with("unreachable", {"clock_error", "b"}, [&] {
+    for (Site& site : scenario_.sites) site.is_behind_nat = true;
+  });
+}
+
+TEST_F(CauseOracleTest, RefutesBetweenCapturesWithTooShortAPeriod) {
+  scenario_.sites[0].rig = {.sensor_fps = 10};
+  scenario_.events.push_back({.action = SetCamera{.stream = "a/0", .fps = 10.1}});
+  remove_frames("b/2", 80, kTickCount);
+  add_event(8s, history::StreamStatus{"b/2", false, "unsynchronized", {"between_captures", "b", "", 50ms}});
+  EXPECT_THAT(check_run(scenario_, history_, {.is_network_exact = true}).violation_counts,
+              testing::Contains(testing::Key("rank_order.false_cause")));
+}
+
+TEST_F(CauseOracleTest, RejectsUnsynchronizedInAViewOfOneSiteWithoutATimeSource) {
+  for (Site& site : scenario_.sites) site.wall_clock_error_ms.reset();
+  remove_frames("b/2", 80, kTickCount);
+  refuse_stream(8s, "b/2", "unsynchronized");
+  EXPECT_THAT(get_violation_kinds(), testing::ElementsAre("rank_order.reason"));
 }
 
 TEST_F(CauseOracleTest, RefutesSlowCamera) {

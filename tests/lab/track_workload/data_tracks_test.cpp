@@ -350,7 +350,6 @@ TEST_F(DataTracksTest, TellsASubscriberThatNoUplinkHasRoom) {
 
 TEST_F(DataTracksTest, ATrackThatOverfillsASlowLinkIsRefusedUntilTheLinkRecovers) {
   make_sites(2);
-  for (scenario::Site& site : scenario_.sites) site.wall_clock_error_ms.reset();
   scenario_.stream.mbps = 0.24;
   scenario_.sites[0].camera_count = 1;
   scenario_.sites[0].uplink_mbps = scenario_.sites[1].downlink_mbps = 100;

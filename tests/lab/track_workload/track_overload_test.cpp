@@ -74,7 +74,6 @@ TEST_F(TrackOverloadTest, ATrackThatOverfillsTheUplinkIsRefusedUntilTheUplinkRec
 
 // The site tries the track again whenever the downlink's estimate has risen.
 TEST_F(TrackOverloadTest, ATrackThatOverfillsTheDownlinkIsRefusedBetweenRetries) {
-  for (scenario::Site& site : scenario_.sites) site.wall_clock_error_ms.reset();
   start_with_slow_line({.site_index = 1, .downlink_mbps = 1.2}, 25);
   EXPECT_GE(to_seconds(measure_refusal_time(10s, 25s)), 10);
   finish_scenario();

@@ -28,6 +28,7 @@ export type RefusalCause =
   | "missed_instants"
   | "camera_stalled"
   | "outside_share_full"
+  | "cpu_full"
   | "unknown";
 
 /** What is behind a refusal's reason, and where. */
