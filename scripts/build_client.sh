@@ -38,12 +38,13 @@ build_unity_package() {
   echo "$PWD/$package"
 }
 
-build_realsense_example() {
+build_realsense_driver() {
   local prefix
   prefix=$(scripts/install_conda_package.sh librealsense 2.56)
-  cmake -S examples/realsense -B build/realsense -G Ninja -DCMAKE_BUILD_TYPE=Release -DCMAKE_PREFIX_PATH="$prefix" \
-    -Dviewcast_DIR="$PWD/build/export" -DVIEWCAST_TEST_SOURCE="$PWD/tests/realsense/software_camera.cpp"
-  cmake --build build/realsense
+  cmake -S drivers/realsense -B build/realsense -G Ninja -DCMAKE_BUILD_TYPE=Release -DCMAKE_PREFIX_PATH="$prefix" \
+    -DCMAKE_INSTALL_PREFIX=/usr
+  cmake --build build/realsense --target package
+  ln -sf realsense/viewcast-realsense build/viewcast-realsense
 }
 
 build_gstreamer_plugin() {
@@ -58,7 +59,7 @@ case $1 in
   windows | aarch64) build_foreign_target "$1" ;;
   csharp) build_dotnet_project bench/sdk/csharp ;;
   unity) build_unity_package ;;
-  realsense) build_realsense_example ;;
+  realsense) build_realsense_driver ;;
   gstreamer) build_gstreamer_plugin ;;
 esac
 [[ ${2:-} == test ]] || exit 0

@@ -1,4 +1,4 @@
-// The RealSense example on librealsense's software device. The left half of the image is 2 m away and the right half
+// The RealSense driver on librealsense's software device. The left half of the image is 2 m away and the right half
 // 6 m. The top half is red and the bottom half blue. Each exposure's middle is a multiple of kPeriod on
 // CLOCK_MONOTONIC.
 //
@@ -8,7 +8,7 @@
 #include <librealsense2/hpp/rs_internal.hpp>
 #include <thread>
 
-#include "depth_rig.h"
+#include "realsense_driver.h"
 
 namespace {
 
@@ -86,5 +86,5 @@ int main(int argc, char** argv) {
   streams[0].profile.register_extrinsics_to(streams[1].profile, {{1, 0, 0, 0, 1, 0, 0, 0, 1}, {0, 0, 0}});
   device.create_matcher(RS2_MATCHER_DEFAULT);
   std::thread(produce_frames, streams).detach();
-  std::_Exit(run_depth_rig({device}, {argv + 1, argv + argc}));
+  viewcast::drivers::run_realsense_driver({device}, {argv + 1, argv + argc});
 }

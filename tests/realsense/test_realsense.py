@@ -1,68 +1,67 @@
-"""The RealSense example, on the scene of software_camera.cpp, through a gateway to a decoding viewer."""
+"""The RealSense driver, on the scene of software_camera.cpp, through `viewcast capture` to a decoding viewer."""
 
 import itertools
+import json
+import shutil
 import statistics
-import struct
 import unittest
 
-from support import DEADLINE_MS, EXECUTABLE, run_program
+from capture_support import Studio, decode_points
+from support import EXECUTABLE, run_program
 
-import viewcast
-from viewcast import rgbd
-from viewcast_tools.local_site import LocalSite, LoggedProcess, wait_until
+from viewcast_tools.local_site import LoggedProcess
 
-PROGRAM = EXECUTABLE.parent / "realsense/software_rig"
-POSE = "0,1.5,2.5,0,0,0,1"
+BUILD_DIRECTORY = EXECUTABLE.parent / "realsense"
 SENSOR_PERIOD_US = 33_333
+# The uncalibrated camera is at (0, 1, 2.5). The volume holds the half of the scene that is 2 m away.
+VOLUME = "volume_min_meters = [-9, -9, -1]\nvolume_max_meters = [9, 9, 9]"
 
 
 class RealSenseTest(unittest.TestCase):
     def setUp(self) -> None:
-        self.site = self.enterContext(LocalSite(EXECUTABLE, frames_per_second=15, deadline_ms=DEADLINE_MS))
+        self.studio = self.enterContext(Studio())
+        self.studio.start_gateway()
 
-    def start_rig(self, settings: list[str], flags: list[str]) -> LoggedProcess:
-        arguments = [*flags, self.site.get_credential("camera-0"), "1234", POSE, self.site.address]
-        return self.site.start_process(["env", *settings, PROGRAM, *arguments])
-
-    def receive_frames(self, rig: LoggedProcess) -> list[viewcast.Frame]:
-        viewer = self.enterContext(viewcast.Viewer([self.site.address], self.site.get_credential("viewer-lobby")))
-        viewer.set_ranking(["studio/0"])
-        frames = []
-
-        def collect_frames() -> bool:
-            frames.extend(getattr(viewer.poll_event(), "frames", []))
-            return len(frames) >= 30
-
-        wait_until(collect_frames, rig.read_log)
-        return frames
+    def start_capture(self, settings: list[str], arguments: list[str]) -> LoggedProcess:
+        command = ["env", *settings, str(BUILD_DIRECTORY / "software_realsense"), *arguments]
+        self.studio.write_rig(f"command = {json.dumps(command)}", settings=VOLUME)
+        return self.studio.start_capture()
 
     def test_a_cabled_camera_publishes_no_point_outside_its_narrower_colour_image(self) -> None:
-        frames = self.receive_frames(self.start_rig(["COLOR_FOCAL_LENGTH=640", "SYNC_MODE=2"], ["--sync-slave"]))
-        cloud = rgbd.Decoder().decode_frame(frames[-1])
-        self.assertEqual(cloud.point_count, 200 * 300)
-        self.assertGreater(min(map(max, struct.iter_unpack("3B", bytes(cloud.colors)))), 100)
+        capture = self.start_capture(["COLOR_FOCAL_LENGTH=640", "SYNC_MODE=2"], ["1234", "slave"])
+        positions, colors = decode_points(self.studio.receive_frames(capture, "studio/0", 30)[-1])
+        self.assertEqual(len(positions), 200 * 300)
+        self.assertGreater(min(map(max, colors)), 100)
 
     def test_timestamps_of_another_domain_are_not_published(self) -> None:
-        self.start_rig(["TIMESTAMP_DOMAIN=0"], []).wait_for_log("not a global time")
-        self.start_rig(["TIMESTAMP_DOMAIN=1"], []).wait_for_log("timestamps are arrival times")
+        for domain, message in ((0, "not a global time"), (1, "timestamps are arrival times")):
+            capture = self.start_capture([f"TIMESTAMP_DOMAIN={domain}"], ["any"])
+            capture.wait_for_log(message)
+            self.assertNotIn("publishing", capture.read_log())
 
     def test_publishes_registered_points_at_their_exposure_times(self) -> None:
-        frames = self.receive_frames(self.start_rig([], []))
+        frames = self.studio.receive_frames(self.start_capture([], ["1234"]), "studio/0", 30)
         times_us = [frame.source_capture_time_us for frame in frames]
         errors_us = [min(time_us % SENSOR_PERIOD_US, -time_us % SENSOR_PERIOD_US) for time_us in times_us]
         self.assertLess(statistics.median(errors_us), 500)
         intervals_us = [later - earlier for earlier, later in itertools.pairwise(times_us)]
         self.assertAlmostEqual(statistics.median(intervals_us), 2 * SENSOR_PERIOD_US, delta=500)
 
-        cloud = rgbd.Decoder().decode_frame(frames[-1])
-        positions = list(struct.iter_unpack("3f", bytes(cloud.positions)))
-        colors = list(struct.iter_unpack("3B", bytes(cloud.colors)))
+        positions, colors = decode_points(frames[-1])
         self.assertEqual(len(positions), 320 * 480)
-        for row, position, color in [(120, [-0.8, 2.1, 0.5], [1, 0, 0]), (360, [-0.8, 0.9, 0.5], [0, 0, 1])]:
+        for row, position, color in [(120, [-0.8, 1.6, 0.5], [1, 0, 0]), (360, [-0.8, 0.4, 0.5], [0, 0, 1])]:
             self.assertEqual([round(value, 3) for value in positions[row * 320 + 160]], position)
             self.assertEqual([round(value / 255, 1) for value in colors[row * 320 + 160]], color)
 
-    def test_reports_a_malformed_pose_and_a_missing_camera(self) -> None:
-        for serial, pose, message in [("any", "0,1.5,2.5", "X,Y,Z,QX,QY,QZ,QW"), ("999", POSE, "SERIAL = 999")]:
-            with self.assertRaisesRegex(AssertionError, f"exited with 1:\n.*{message}"):
-                run_program(PROGRAM, self.site.get_credential("camera-0"), serial, pose, self.site.address)
+    def test_a_missing_camera_is_reported_with_the_connected_ones(self) -> None:
+        self.start_capture([], ["999"]).wait_for_log(r"device = 999, but .* serial numbers \[1234\]")
+
+    def test_the_packaged_driver_runs_with_its_own_libraries(self) -> None:
+        [package] = BUILD_DIRECTORY.glob("viewcast-realsense_*.deb")
+        run_program("dpkg", "-x", package, self.studio.directory)
+        directory = self.studio.directory / "usr/bin"
+        self.assertIn("viewcast-realsense/librealsense2", run_program("ldd", directory / "viewcast-realsense").stdout)
+        shutil.copy(EXECUTABLE.with_name("viewcast-capture"), directory)
+        self.studio.write_rig('sensor = "realsense"\ndevice = "999"\nsync = "master"', settings=VOLUME)
+        capture = self.studio.start_process(directory / "viewcast-capture", "capture", "rig.toml")
+        capture.wait_for_log("(?s)viewcast-realsense: device = 999.*will be reconnected")

@@ -11,6 +11,7 @@ import unittest
 import urllib.request
 from pathlib import Path
 
+from capture_support import check_rehearsal
 from deployment_guide import Installation, check_guide
 from support import DEADLINE_MS, EXECUTABLE, SOURCE_DIRECTORY, run_program
 
@@ -62,7 +63,7 @@ class InstallationTest(unittest.TestCase):
         self.assertIn(("sdk.md", "examples/viewer.c"), links)
         self.assertEqual([link for link in links if not (directory / link[1]).exists()], [])
 
-    def test_both_packages_pass_lintian(self):
+    def test_all_packages_pass_lintian(self):
         if self.package is None:
             self.skipTest("VIEWCAST_PREFIX is set")
         # Only `./run package` configures the prefix /usr, for which CMake selects the multiarch directory.
@@ -90,6 +91,15 @@ class InstallationTest(unittest.TestCase):
         self.assertIn("view_quality", run_program(*command).stdout)
         options = ["--sites", "nyc", "--seeds", "2", "--duration-s", "1"]
         self.assertIn("upgrade nyc", run_program(self.executable, "plan", command[2], *options).stdout)
+
+    def test_the_capture_package_publishes_a_dancer_and_alone_has_the_sensor_libraries(self):
+        if self.package is None:
+            self.skipTest("VIEWCAST_PREFIX is set")
+        self.assertNotRegex(run_program("dpkg-deb", "--field", self.package, "Depends").stdout, "apriltag|openni|stb")
+        with self.assertRaisesRegex(AssertionError, "needs the package viewcast-capture"):
+            run_program(self.executable, "capture", "--help")
+        run_program("dpkg", "-x", *self.directory.glob("viewcast-capture_*.deb"), self.directory / "root")
+        check_rehearsal(self, self.executable)
 
     def test_only_the_lab_links_the_simulator_and_its_security_substitute(self):
         for program, is_expected in (("viewcast", False), ("viewcast-lab", True)):

@@ -37,14 +37,15 @@ bool is_import_comment(std::string_view line) {
 
 }  // namespace
 
-std::string format_rig_tables(const ImportedRig& rig, const std::array<float, 3>& stage) {
-  std::string text = fmt::format("\n# {} cameras from a {} file. [site] needs stage = [{}]\n", rig.cameras.size(),
-                                 rig.format_name, fmt::join(stage, ", "));
+std::string format_rig_tables(const ImportedRig& rig, const std::optional<std::array<float, 3>>& stage) {
+  std::string text =
+      fmt::format("\n# {} cameras from a {} file. [site] {}\n", rig.cameras.size(), rig.format_name,
+                  stage ? fmt::format("needs stage = [{}]", fmt::join(*stage, ", ")) : "may have any stage");
   for (size_t index = 0; index < rig.camera_names.size(); ++index) {
     const std::string& name = rig.camera_names[index];
     if (!name.empty()) text += fmt::format("# Camera {0} is {1}{2}{1}\n", index, name[0] == '"' ? "" : "\"", name);
   }
-  return text + format_camera_tables(rig.cameras);
+  return text + format_camera_tables(rig.cameras, stage ? PoseOrigin::kSpace : PoseOrigin::kStage);
 }
 
 std::string replace_camera_tables(std::string_view text, const std::string& file_name, std::string_view tables) {

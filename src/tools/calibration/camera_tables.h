@@ -5,8 +5,8 @@
 
 namespace viewcast::calibration {
 
-// Comments before the tables name the format and each camera.
-std::string format_rig_tables(const ImportedRig& rig, const std::array<float, 3>& stage);
+// Comments before the tables name the format and each camera. Without `stage`, the poses are relative to the stage.
+std::string format_rig_tables(const ImportedRig& rig, const std::optional<std::array<float, 3>>& stage);
 
 // Removes the cameras of a gateway file's `text`, and the comments of earlier imports, and appends `tables`. Every
 // other line stays as it is. Throws InputError.

@@ -13,10 +13,11 @@ struct ImportArguments {
   calibration::ImportOptions options;
 };
 
-void run_import(const ImportArguments& arguments) {
+// `is_placed` selects poses in the shared space, instead of relative to the stage.
+void run_import(const ImportArguments& arguments, bool is_placed) {
   const calibration::ImportedRig rig = import_rig_file(arguments.file, arguments.options);
   for (const std::string& warning : rig.warnings) write_log_line("viewcast: warning: {}", warning);
-  const std::string tables = format_rig_tables(rig, arguments.options.stage);
+  const std::string tables = format_rig_tables(rig, is_placed ? std::optional(arguments.options.stage) : std::nullopt);
   if (arguments.gateway_files.empty()) fmt::print("{}", tables);
   for (const std::filesystem::path& path : arguments.gateway_files) {
     if (calibration::update_gateway_file(path, tables) == arguments.options.stage) continue;
@@ -34,9 +35,13 @@ CLI::Option* add_optional(CLI::App& command, const std::string& name, std::optio
 const CommandRegistration kRegistration([](CLI::App& application) {
   auto arguments = std::make_shared<ImportArguments>();
   calibration::ImportOptions& options = arguments->options;
-  CLI::App* command = application.add_subcommand("calibration", "Convert camera calibrations")
-                          ->require_subcommand(1)
-                          ->add_subcommand("import", "Print a rig as the [[cameras]] tables of a gateway file");
+  CLI::App* parent = application.add_subcommand("calibration", "Calibrate cameras, or import a calibration");
+  parent->require_subcommand(1);
+  // main() passes these to viewcast-capture. They are listed here for --help.
+  parent->add_subcommand("markers", "Write the sheets to print and lay on the floor");
+  parent->add_subcommand("snapshot", "Store each camera's view of the markers");
+  parent->add_subcommand("solve", "Compute the cameras' poses from the snapshots");
+  CLI::App* command = parent->add_subcommand("import", "Print a rig as the [[cameras]] tables of a gateway file");
   command->add_option("file", arguments->file, "A CMU Panoptic, cwipc or nerfstudio JSON file")->required();
   command
       ->add_option("--into", arguments->gateway_files,
@@ -52,7 +57,9 @@ const CommandRegistration kRegistration([](CLI::App& application) {
   add_optional(*command, "--up", options.up, "X Y Z of the up direction in the file's axes");
   command->add_option("--focus-height-m", options.focus_height_meters, "The height that the cameras aim at")
       ->capture_default_str();
-  command->callback([arguments] { run_import(*arguments); });
+  command->callback([arguments, command] {
+    run_import(*arguments, command->count("--stage") + command->count("--yaw-deg") + command->count("--into") > 0);
+  });
 });
 
 }  // namespace

@@ -1,4 +1,5 @@
-// The viewcast executable. It passes the measurement commands to viewcast-lab, in its own directory.
+// The viewcast executable. It passes the measurement commands to viewcast-lab, and those for depth cameras to
+// viewcast-capture. Both are in its own directory.
 #include <fmt/core.h>
 #include <unistd.h>
 
@@ -34,6 +35,8 @@ const CommandRegistration kRegistration([](CLI::App& application) {
   for (const auto& [name, description] : kLabCommands) {
     application.add_subcommand(std::string(name), description)->group("Subcommands of the package viewcast-lab");
   }
+  application.add_subcommand("capture", "Publish the dancers that depth cameras see")
+      ->group("Subcommands of the package viewcast-capture");
 });
 
 bool is_lab_command(std::span<char*> arguments) {
@@ -46,12 +49,21 @@ bool is_lab_command(std::span<char*> arguments) {
   });
 }
 
-// Returns only on failure.
-int execute_lab(char** arguments) {
-  std::string path = std::filesystem::read_symlink("/proc/self/exe").replace_filename("viewcast-lab");
+bool is_capture_command(std::span<char*> arguments) {
+  const auto get_argument = [&](size_t index) -> std::string_view {
+    return index < arguments.size() ? arguments[index] : "";
+  };
+  const std::string_view action = get_argument(2);
+  return get_argument(1) == "capture" ||
+         (get_argument(1) == "calibration" && (action == "markers" || action == "snapshot" || action == "solve"));
+}
+
+// The program has the name of its package. Returns only on failure.
+int execute_program(const char* name, char** arguments) {
+  std::string path = std::filesystem::read_symlink("/proc/self/exe").replace_filename(name);
   arguments[0] = path.data();
   execv(path.c_str(), arguments);
-  fmt::print(stderr, "viewcast: this command needs the package viewcast-lab: cannot execute {}: {}\n", path,
+  fmt::print(stderr, "viewcast: this command needs the package {}: cannot execute {}: {}\n", name, path,
              std::strerror(errno));
   return 1;
 }
@@ -60,6 +72,8 @@ int execute_lab(char** arguments) {
 }  // namespace viewcast
 
 int main(int argument_count, char** arguments) {
-  if (viewcast::is_lab_command(std::span(arguments, argument_count))) return viewcast::execute_lab(arguments);
+  const std::span argument_list(arguments, argument_count);
+  if (viewcast::is_lab_command(argument_list)) return viewcast::execute_program("viewcast-lab", arguments);
+  if (viewcast::is_capture_command(argument_list)) return viewcast::execute_program("viewcast-capture", arguments);
   return viewcast::run_command_line(argument_count, arguments);
 }

@@ -26,7 +26,7 @@ std::string make_tables(uint16_t camera_count) {
   for (uint16_t index = 0; index < camera_count; ++index) {
     rig.cameras.push_back({index, {0, 1, 2}, {0, 0, 0, 1}, 1, 1});
   }
-  return format_rig_tables(rig, {});
+  return format_rig_tables(rig, std::array<float, 3>{});
 }
 
 TEST(CameraTablesTest, ImportReplacesEveryEarlierImportAndKeepsTheFilesMode) {

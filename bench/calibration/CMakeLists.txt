@@ -1,0 +1,6 @@
+add_library(viewcast_rendered_rig STATIC rendered_rig.cpp)
+target_include_directories(viewcast_rendered_rig PUBLIC .)
+target_link_libraries(viewcast_rendered_rig PUBLIC viewcast_marker_calibration)
+
+add_executable(calibration_bench calibration_bench.cpp)
+target_link_libraries(calibration_bench PRIVATE viewcast_rendered_rig CLI11::CLI11)

@@ -1,0 +1,41 @@
+# The RealSense driver of `viewcast capture`, and its Debian package. `./run realsense` builds both.
+cmake_minimum_required(VERSION 3.25)
+file(STRINGS ../../CMakeLists.txt project_line REGEX "^project")
+string(REGEX MATCH "[0-9.]+" version ${project_line})
+project(viewcast-realsense VERSION ${version} LANGUAGES CXX)
+set(CMAKE_CXX_STANDARD 20)
+include(GNUInstallDirs)
+find_package(nlohmann_json REQUIRED)
+find_package(realsense2 REQUIRED)
+get_target_property(realsense_library realsense2::realsense2 LOCATION)
+cmake_path(GET realsense_library PARENT_PATH sdk_directory)
+
+add_library(realsense_driver STATIC realsense_driver.cpp)
+target_include_directories(realsense_driver PUBLIC . ..)
+target_link_libraries(realsense_driver PUBLIC nlohmann_json::nlohmann_json realsense2::realsense2)
+# conda-forge's librealsense needs the libstdc++ beside it.
+target_link_directories(realsense_driver PUBLIC ${sdk_directory})
+
+add_executable(viewcast-realsense main.cpp)
+target_link_libraries(viewcast-realsense PRIVATE realsense_driver)
+add_executable(software_realsense ../../tests/realsense/software_camera.cpp)
+target_link_libraries(software_realsense PRIVATE realsense_driver)
+
+# Debian has no librealsense, so the package holds it and that libstdc++ in a private directory.
+set_target_properties(viewcast-realsense PROPERTIES INSTALL_RPATH "$ORIGIN/../lib/viewcast-realsense")
+install(TARGETS viewcast-realsense)
+foreach(name librealsense2.so.${realsense2_VERSION_MAJOR}.${realsense2_VERSION_MINOR} libstdc++.so.6 libgcc_s.so.1)
+  file(REAL_PATH ${sdk_directory}/${name} path)
+  install(FILES ${path} DESTINATION lib/viewcast-realsense RENAME ${name})
+endforeach()
+install(FILES 60-viewcast-realsense.rules DESTINATION lib/udev/rules.d)
+install(FILES copyright TYPE DOC)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_PACKAGE_CONTACT "viewcast maintainers <maintainers@viewcast.example>")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "RealSense driver for viewcast capture")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION video)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "viewcast-capture (= ${PROJECT_VERSION}), libudev1, libusb-1.0-0")
+include(CPack)

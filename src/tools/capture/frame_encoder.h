@@ -1,0 +1,54 @@
+// Turns one camera's frames into payloads: it extracts the foreground, registers the colours of only those pixels, and
+// encodes both.
+#pragma once
+
+#include "tools/depth_frames/depth_frame.h"
+#include "viewcast/rgbd.hpp"
+
+namespace viewcast::capture {
+
+// Gives each depth pixel color_scale by color_scale colours, from its projection into the colour image.
+class ColorRegistration {
+ public:
+  // Without a color_scale, it is 2 if the colour camera resolves at least 1.4 times as much as the depth camera.
+  ColorRegistration(const SensorModel& sensor, std::optional<int> color_scale);
+
+  // A pixel outside the colour image becomes background. Without colours, all are grey. The image is valid until the
+  // next call.
+  viewcast_rgbd_image register_colors(const DepthFrame& frame, const uint16_t* foreground_depths);
+
+  [[nodiscard]] const SensorModel& get_sensor() const { return sensor_; }
+  [[nodiscard]] int get_color_scale() const { return color_scale_; }
+
+ private:
+  SensorModel sensor_;
+  int color_scale_;
+  std::vector<Eigen::Vector3f> rays_;
+  std::vector<uint16_t> depths_;
+  std::vector<uint8_t> colors_;
+};
+
+struct EncoderSettings {
+  viewcast_pose pose{};  // Relative to the stage.
+  viewcast_rgbd_extractor_options volume{};
+  std::optional<int> color_scale;
+};
+
+class FrameEncoder {
+ public:
+  // `room_frames` may be empty.
+  FrameEncoder(const EncoderSettings& settings, const std::vector<DepthFrame>& room_frames);
+
+  // The payloads are valid until the next call.
+  viewcast_rgbd_layers encode_frame(const DepthFrame& frame);
+
+  rgbd::Encoder& get_encoder() { return encoder_; }
+
+ private:
+  EncoderSettings settings_;
+  rgbd::Extractor extractor_;
+  std::optional<ColorRegistration> registration_;
+  rgbd::Encoder encoder_;
+};
+
+}  // namespace viewcast::capture

@@ -1,0 +1,127 @@
+#include "tools/capture/rig_capture.h"
+
+#include <list>
+
+#include "core/wire/dancer_messages.h"
+#include "tools/capture/camera_pipeline.h"
+#include "tools/capture/task_group.h"
+#include "tools/depth_frames/frame_stream.h"
+#include "tools/stream_io/track_calls.h"
+
+namespace viewcast::capture {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr viewcast_rgbd_extractor_options kDefaultVolume{{-3, 0, -3}, {3, 3.5F, 3}};
+constexpr viewcast_pose kUncalibratedPose{.orientation = {0, 0, 0, 1}, .position = {0, 1, 2.5F}};
+constexpr int kDancerMessagesPerSecond = 8;
+constexpr Duration kMaxDancerFrameSpread = 200ms;
+constexpr Duration kLastFrameSendTime = 300ms;
+
+// A single camera works without a calibration. Its floor is then unknown, so it has no default volume.
+CameraSetup load_setup(const RigFile& rig, const RigCamera& camera) {
+  CameraSetup setup{
+      .settings = {kUncalibratedPose, rig.volume.value_or(viewcast_rgbd_extractor_options{}), camera.color_scale}};
+  const std::string rig_path = rig.path.string();
+  if (fs::exists(rig.get_room_path(camera.index))) {
+    setup.room_frames = load_frames(rig.get_room_path(camera.index));
+    setup.reference = average_frames(setup.room_frames);
+  }
+  if (rig.cameras.size() == 1 && !fs::exists(rig.cameras_file)) {
+    if (setup.room_frames.empty() && !rig.volume) {
+      throw InputError(
+          fmt::format("{}: nothing tells the dancers from the room; empty it, and run: viewcast capture {} "
+                      "--learn-room",
+                      camera.name, rig_path));
+    }
+    write_log_line("{}: without {}, the camera is taken to be level, 1 m high and 2.5 m from the centre of the stage",
+                   camera.name, rig.cameras_file.string());
+    return setup;
+  }
+  const std::map<int, viewcast_pose> poses =
+      fs::exists(rig.cameras_file) ? load_poses(rig.cameras_file) : std::map<int, viewcast_pose>();
+  if (!poses.contains(camera.index)) {
+    throw InputError(
+        fmt::format("{0}: the camera has no pose in {1}; lay out the sheets of `viewcast calibration "
+                    "markers`, and run: viewcast calibration snapshot {2} && viewcast calibration solve {2}",
+                    camera.name, rig.cameras_file.string(), rig_path));
+  }
+  setup.settings.pose = poses.at(camera.index);
+  setup.settings.volume = rig.volume.value_or(kDefaultVolume);
+  if (setup.room_frames.empty()) {
+    write_log_line(
+        "{}: everything in the capture volume is published; to remove walls and furniture, run: viewcast "
+        "capture {} --learn-room",
+        camera.name, rig_path);
+  }
+  // The pose belongs to the snapshot, so a room that was learned after a bump must not hide that bump.
+  if (fs::exists(rig.get_snapshot_path(camera.index)))
+    setup.reference = load_frames(rig.get_snapshot_path(camera.index))[0];
+  return setup;
+}
+
+class DancerPublisher {
+ public:
+  DancerPublisher(const ConnectionOptions& connection, float floor_height_meters)
+      : client_(connection, {.messages_per_second = 2 * kDancerMessagesPerSecond}),
+        connection_log_(connection),
+        floor_height_meters_(floor_height_meters) {}
+
+  // The message has the earliest capture time of its frames, so that it reveals nothing that was off the air.
+  void publish_dancers(const std::list<CameraPipeline>& pipelines) {
+    connection_log_.record_state(client_);
+    std::vector<BaseLayer> layers;
+    for (const CameraPipeline& pipeline : pipelines) layers.push_back(pipeline.get_base_layer());
+    const int64_t latest_time_us = std::ranges::max(layers, {}, &BaseLayer::capture_time_us).capture_time_us;
+    std::erase_if(layers, [&](const BaseLayer& layer) {
+      return layer.payload.empty() || layer.capture_time_us < latest_time_us - kMaxDancerFrameSpread.count();
+    });
+    if (layers.empty()) return;
+    const int64_t time_us = std::ranges::min(layers, {}, &BaseLayer::capture_time_us).capture_time_us;
+    if (time_us <= previous_time_us_) return;
+    previous_time_us_ = time_us;
+
+    std::vector<viewcast_rgbd_layers> frames;
+    frames.reserve(layers.size());
+    for (const BaseLayer& layer : layers) frames.push_back({{layer.payload.data()}, {layer.payload.size()}, 1});
+    const viewcast_rgbd_dancers dancers = rgbd::locate_dancers(frames, floor_height_meters_);
+    std::vector<uint8_t> payload(kStageDancerTag.begin(), kStageDancerTag.end());
+    const auto* positions = reinterpret_cast<const uint8_t*>(&dancers.positions[0][0]);
+    payload.insert(payload.end(), positions, positions + (dancers.dancer_count * sizeof(dancers.positions[0])));
+    publish_or_drop_message(client_, payload, time_us,
+                            std::ranges::max(layers, {}, &BaseLayer::capture_time_error_us).capture_time_error_us);
+  }
+
+ private:
+  TrackClient client_;
+  ConnectionLog connection_log_;
+  float floor_height_meters_;
+  int64_t previous_time_us_ = 0;
+};
+
+}  // namespace
+
+void capture_rig(const RigFile& rig) {
+  std::atomic<int64_t> playback_start_us = 0;
+  std::list<CameraPipeline> pipelines;
+  for (const RigCamera& camera : rig.cameras)
+    pipelines.emplace_back(camera, load_setup(rig, camera), playback_start_us);
+  std::optional<DancerPublisher> dancer_publisher;
+  if (rig.dancers_connection)
+    dancer_publisher.emplace(*rig.dancers_connection, rig.volume.value_or(kDefaultVolume).volume_min_meters[1]);
+
+  TaskGroup tasks;
+  for (CameraPipeline& pipeline : pipelines) {
+    tasks.start_task([&pipeline](const std::stop_token& stop_token) { pipeline.read_frames(stop_token); });
+    tasks.start_task([&pipeline](const std::stop_token& stop_token) { pipeline.publish_frames(stop_token); });
+  }
+  for (uint64_t round = 0; !tasks.wait_for_tasks(Duration(1s) / kDancerMessagesPerSecond); ++round) {
+    if (dancer_publisher) dancer_publisher->publish_dancers(pipelines);
+    if (round % kDancerMessagesPerSecond != 0) continue;
+    for (CameraPipeline& pipeline : pipelines) pipeline.check_camera();
+  }
+  std::this_thread::sleep_for(kLastFrameSendTime);
+}
+
+}  // namespace viewcast::capture

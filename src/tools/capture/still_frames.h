@@ -1,0 +1,14 @@
+// Records what the rig's cameras see of a room in which nothing moves. Both functions throw InputError, and then keep
+// all earlier files.
+#pragma once
+
+#include "tools/capture/rig_file.h"
+
+namespace viewcast::capture {
+
+// Stores the depth images from which foreground extraction learns the empty room.
+void learn_rooms(const RigFile& rig);
+// Stores each camera's averaged frame for calibration, and prints the markers that it shows.
+void take_snapshots(const RigFile& rig);
+
+}  // namespace viewcast::capture

@@ -1,0 +1,2 @@
+viewcast_add_program(viewcast-capture DEPENDS viewcast_capture viewcast_command_line viewcast_marker_calibration)
+add_dependencies(viewcast-capture viewcast-freenect viewcast-openni2)

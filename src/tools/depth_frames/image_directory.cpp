@@ -1,0 +1,176 @@
+#include "tools/depth_frames/image_directory.h"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <regex>
+#include <sstream>
+
+#include "core/base/error.h"
+#include "platform/files/read_file.h"
+#include "tools/depth_frames/image_file.h"
+#include "tools/depth_frames/sensor_json.h"
+
+namespace viewcast::capture {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMaxIntrinsicsFileSize = 1 << 20;
+
+using NumberedFiles = std::map<double, fs::path>;
+
+struct Listing {
+  NumberedFiles depth_files;
+  NumberedFiles color_files;
+  std::vector<fs::path> intrinsics_files;
+  bool has_tum_index = false;
+};
+
+// Each kind of image comes from one series of files, so that two cameras or two takes are never interleaved.
+void add_numbered_file(NumberedFiles& files, const fs::path& path) {
+  static const std::regex kLastNumber(R"((\d{1,20}(\.\d{1,20})?)\D*$)");
+  const std::string stem = path.stem().string();
+  std::smatch match;
+  const double number = std::regex_search(stem, match, kLastNumber) ? std::stod(match[1]) : 0;
+  const fs::path other = files.contains(number) ? files[number] : files.empty() ? path : files.begin()->second;
+  if (!files.emplace(number, path).second || other.parent_path() != path.parent_path()) {
+    throw InputError(fmt::format("{} and {} belong to different series; a directory holds one take of one camera",
+                                 std::min(other, path).string(), std::max(other, path).string()));
+  }
+}
+
+void add_file(const fs::path& directory, const fs::path& path, Listing& listing) {
+  static const std::regex kIntrinsics(R"((intrinsic|cam_k|camera_param)[^/]*\.(json|txt)$)");
+  static const std::regex kImage(R"(\.(png|jpe?g|bmp|ppm|pgm|tiff?|exr|npy)$)");
+  static const std::regex kIgnored(R"((^|/)\.|(^|[^a-z])(masks?|labels?|ir|infrared|conf(idence)?|poses?|vis)[^a-z])");
+  std::string name = path.lexically_relative(directory).string();
+  std::ranges::transform(name, name.begin(), [](unsigned char letter) { return std::tolower(letter); });
+  listing.has_tum_index |= name == "depth.txt";
+  if (std::regex_search(name, kIgnored)) return;
+  if (std::regex_search(name, kIntrinsics) && name.find("color") == std::string::npos)
+    listing.intrinsics_files.push_back(path);
+  if (!std::regex_search(name, kImage)) return;
+  // The file's own name decides before that of its directory.
+  const auto find_last = [&](const char* word) { return name.rfind(word) + 1; };
+  const size_t color_position = std::max({find_last("color"), find_last("colour"), find_last("rgb")});
+  const bool is_depth = find_last("depth") != color_position ? find_last("depth") > color_position
+                                                             : name.ends_with(".npy") || is_16_bit_image(path);
+  add_numbered_file(is_depth ? listing.depth_files : listing.color_files, path);
+}
+
+Listing list_directory(const fs::path& directory) {
+  std::error_code error;
+  fs::recursive_directory_iterator entry(directory, fs::directory_options::follow_directory_symlink, error);
+  if (error) throw InputError(fmt::format("{}: {}", directory.string(), error.message()));
+  Listing listing;
+  for (size_t file_count = 0; entry != fs::end(entry); ++entry) {
+    if (entry.depth() > 0) entry.disable_recursion_pending();
+    if (++file_count > ImageDirectory::kMaxFileCount)
+      throw InputError(fmt::format("{}: expected at most {} files", directory.string(), ImageDirectory::kMaxFileCount));
+    if (entry->is_regular_file()) add_file(directory, entry->path(), listing);
+  }
+  if (listing.depth_files.empty()) {
+    throw InputError(
+        fmt::format("{}: found no depth image; expected 16-bit PNG or NumPy files in the directory or in "
+                    "one of its subdirectories",
+                    directory.string()));
+  }
+  return listing;
+}
+
+// Returns the colour image whose number is nearest to that of `depth`, if it is nearer than half of the usual step
+// between depth images. A frame number therefore matches only itself.
+std::optional<fs::path> find_color_file(const NumberedFiles& color_files, double number, double step) {
+  auto nearest = color_files.lower_bound(number);
+  if (nearest == color_files.end() ||
+      (nearest != color_files.begin() && number - std::prev(nearest)->first < nearest->first - number))
+    --nearest;
+  if (std::abs(nearest->first - number) > step * 0.6) return std::nullopt;
+  return nearest->second;
+}
+
+double compute_median_step(const NumberedFiles& files) {
+  if (files.size() < 2) return INFINITY;
+  std::vector<double> steps;
+  for (auto file = std::next(files.begin()); file != files.end(); ++file)
+    steps.push_back(file->first - std::prev(file)->first);
+  std::ranges::sort(steps);
+  return steps[steps.size() / 2];
+}
+
+// A text file holds a matrix of 3 by 3 or 4 by 4 numbers.
+nlohmann::json load_intrinsics(const fs::path& path) {
+  const std::string text = read_file(path, kMaxIntrinsicsFileSize);
+  if (path.extension() == ".json") return parse_json(text, path.string());
+  std::istringstream input(text);
+  std::vector<double> numbers{std::istream_iterator<double>(input), {}};
+  if (numbers.size() == 16) {
+    numbers.resize(11);
+    numbers.erase(numbers.begin() + 7);
+    numbers.erase(numbers.begin() + 3);
+  }
+  if (numbers.size() != 9 || !input.eof())
+    throw InputError(fmt::format("{}: expected a camera matrix of 3 by 3 or 4 by 4 numbers", path.string()));
+  return {{"intrinsic_matrix", numbers}};
+}
+
+fs::path select_intrinsics_file(const DirectoryOptions& options, const Listing& listing) {
+  if (!options.intrinsics_file.empty()) return options.intrinsics_file;
+  if (listing.intrinsics_files.size() == 1) return listing.intrinsics_files[0];
+  throw InputError(fmt::format(R"({}: found {} intrinsics files, expected 1; set intrinsics_file, or write )"
+                               R"(intrinsics.json as {{"fx": 525, "fy": 525, "cx": 319.5, "cy": 239.5}})",
+                               options.path.string(), listing.intrinsics_files.size()));
+}
+
+template <typename Sample>
+std::vector<Sample> take_samples(Image<Sample> image, const Lens& lens, const fs::path& path) {
+  if (image.width == lens.width && image.height == lens.height) return std::move(image.samples);
+  throw InputError(
+      fmt::format("{}: the image has {} by {} pixels, but the intrinsics and the first image imply {} by {}",
+                  path.string(), image.width, image.height, lens.width, lens.height));
+}
+
+}  // namespace
+
+ImageDirectory::ImageDirectory(const DirectoryOptions& options) {
+  const Listing listing = list_directory(options.path);
+  const double step = compute_median_step(listing.depth_files);
+  for (const auto& [number, path] : listing.depth_files) {
+    const std::optional<fs::path> color_path =
+        listing.color_files.empty() ? fs::path() : find_color_file(listing.color_files, number, step);
+    if (color_path) pairs_.push_back({path, *color_path});
+  }
+  unpaired_count_ = listing.depth_files.size() - pairs_.size();
+  if (pairs_.empty()) {
+    throw InputError(fmt::format("{}: no depth image has the number of a colour image; the first are {} and {}",
+                                 options.path.string(), listing.depth_files.begin()->second.string(),
+                                 listing.color_files.begin()->second.string()));
+  }
+
+  JsonField::Document document{.file_name = select_intrinsics_file(options, listing).string()};
+  nlohmann::json json = load_intrinsics(document.file_name);
+  if (!json.is_object()) throw InputError(fmt::format("{}: expected a JSON object", document.file_name));
+  const Image<uint16_t> depth_image = load_depth_image(pairs_[0].depth_path);
+  json.emplace("width", depth_image.width);
+  json.emplace("height", depth_image.height);
+  if (!pairs_[0].color_path.empty()) {
+    const Image<uint8_t> color_image = load_color_image(pairs_[0].color_path);
+    json.emplace("color_width", color_image.width);
+    json.emplace("color_height", color_image.height);
+  }
+  if (listing.has_tum_index) json.emplace("depth_scale", 5000);
+  if (options.depth_unit_meters) json["depth_unit_meters"] = *options.depth_unit_meters;
+  if (depth_image.is_in_millimeters) json["depth_unit_meters"] = 0.001;
+  sensor_ = read_sensor_model(JsonField(json, "", document));
+  static_cast<void>(load_frame(0));
+}
+
+DepthFrame ImageDirectory::load_frame(size_t index) const {
+  const auto& [depth_path, color_path] = pairs_.at(index);
+  DepthFrame frame{.sensor = sensor_, .depths = take_samples(load_depth_image(depth_path), sensor_.depth, depth_path)};
+  if (!color_path.empty()) frame.colors = take_samples(load_color_image(color_path), sensor_.color, color_path);
+  return frame;
+}
+
+}  // namespace viewcast::capture

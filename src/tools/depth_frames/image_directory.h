@@ -1,0 +1,42 @@
+// A recording that is stored as depth and colour images. docs/capture.md lists the layouts that it recognizes.
+//
+// A file is a depth image if its relative path contains "depth", or else if it is a 16-bit PNG. The other images are
+// colour images, except masks and infrared images. The last number in a file's name orders it. Images are paired by
+// equal numbers, or by the nearest one if the numbers are timestamps.
+#pragma once
+
+#include <filesystem>
+
+#include "tools/depth_frames/depth_frame.h"
+
+namespace viewcast::capture {
+
+struct DirectoryOptions {
+  std::filesystem::path path;
+  std::filesystem::path intrinsics_file;   // Empty to search the directory.
+  std::optional<float> depth_unit_meters;  // Replaces that of the intrinsics file.
+};
+
+// Every function throws InputError, naming the file.
+class ImageDirectory {
+ public:
+  static constexpr size_t kMaxFileCount = 1'000'000;
+
+  explicit ImageDirectory(const DirectoryOptions& options);
+
+  [[nodiscard]] size_t get_frame_count() const { return pairs_.size(); }
+  [[nodiscard]] size_t get_unpaired_count() const { return unpaired_count_; }
+  [[nodiscard]] DepthFrame load_frame(size_t index) const;
+
+ private:
+  struct ImagePair {
+    std::filesystem::path depth_path;
+    std::filesystem::path color_path;  // Empty if the directory has no colour images.
+  };
+
+  std::vector<ImagePair> pairs_;
+  size_t unpaired_count_ = 0;  // Depth images without a colour image, which are omitted.
+  SensorModel sensor_;
+};
+
+}  // namespace viewcast::capture

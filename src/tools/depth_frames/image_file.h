@@ -1,0 +1,24 @@
+// Decodes image files. Both functions throw InputError, naming the file.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+namespace viewcast::capture {
+
+template <typename Sample>
+struct Image {
+  int width = 0;
+  int height = 0;
+  std::vector<Sample> samples;
+  bool is_in_millimeters = false;  // The file has floating-point metres, which were converted.
+};
+
+// A 16-bit PNG with one channel, or a NumPy array of uint16, or of float32 metres.
+Image<uint16_t> load_depth_image(const std::filesystem::path& path);
+// A PNG, JPEG, BMP or PPM file, as red, green and blue.
+Image<uint8_t> load_color_image(const std::filesystem::path& path);
+
+bool is_16_bit_image(const std::filesystem::path& path);
+
+}  // namespace viewcast::capture

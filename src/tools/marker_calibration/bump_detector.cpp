@@ -1,0 +1,74 @@
+#include "tools/marker_calibration/bump_detector.h"
+
+#include <Eigen/Cholesky>
+
+namespace viewcast::capture {
+namespace {
+
+constexpr size_t kSampleCount = 3000;
+constexpr size_t kMinSampleCount = 100;
+constexpr int kIterationCount = 10;
+constexpr double kInlierScale = 3;  // Multiplies the expected error.
+constexpr double kMinInlierShare = 0.3;
+
+struct Alignment {
+  Eigen::Isometry3d motion = Eigen::Isometry3d::Identity();
+  // Of the motion before the last step.
+  double inlier_count = 0;
+  double squared_displacement_sum = 0;
+};
+
+void refine_alignment(const SurfaceMap& reference, const std::vector<Eigen::Vector3d>& points, double scale,
+                      Alignment& alignment) {
+  Eigen::Matrix<double, 6, 6> hessian = Eigen::Matrix<double, 6, 6>::Identity();
+  Twist gradient = Twist::Zero();
+  alignment.inlier_count = alignment.squared_displacement_sum = 0;
+  for (const Eigen::Vector3d& point : points) {
+    const Eigen::Vector3d moved_point = alignment.motion * point;
+    const Surfel* surfel = reference.find_surfel(moved_point);
+    if (surfel == nullptr) continue;
+    const double residual = surfel->normal.dot(moved_point - surfel->point);
+    const double error = estimate_depth_error_meters(point.z());
+    const double robust_weight = compute_robust_weight(residual, scale * error);
+    const Twist jacobian = compute_jacobian(moved_point, surfel->normal);
+    hessian += robust_weight / (error * error) * jacobian * jacobian.transpose();
+    gradient += robust_weight / (error * error) * residual * jacobian;
+    alignment.inlier_count += robust_weight;
+    alignment.squared_displacement_sum += robust_weight * std::pow(surfel->normal.dot(moved_point - point), 2);
+  }
+  alignment.motion = to_motion(hessian.ldlt().solve(-gradient)) * alignment.motion;
+}
+
+}  // namespace
+
+BumpDetector::BumpDetector(const DepthFrame& reference) : reference_(reference) {
+  const std::vector<Eigen::Vector3f> rays = reference.sensor.depth.compute_rays();
+  // An odd step does not divide the usual widths, so the samples do not line up in columns.
+  for (size_t pixel = 0; pixel < rays.size(); pixel += (rays.size() / kSampleCount) | 1) {
+    const Eigen::Vector3d ray = rays[pixel].cast<double>();
+    if (reference_.find_surfel(ray) != nullptr) samples_.push_back({pixel, ray});
+  }
+}
+
+CameraMotion BumpDetector::measure_motion(const DepthFrame& frame) const {
+  if (samples_.size() < kMinSampleCount) return {};
+  std::vector<Eigen::Vector3d> points;
+  for (const auto& [pixel, ray] : samples_) {
+    if (frame.depths.at(pixel) != 0) points.emplace_back(ray * frame.get_depth_meters(pixel));
+  }
+  // A wide loss finds a large motion, but a crowd can attract it. So it competes with a narrow one.
+  Alignment best;
+  for (const double scale_ratio : {1.0, 1.6}) {
+    Alignment alignment;
+    for (int remaining = kIterationCount - 1; remaining >= -2; --remaining)
+      refine_alignment(reference_, points, kInlierScale * std::pow(scale_ratio, std::max(remaining, 0)), alignment);
+    if (alignment.inlier_count > 1.1 * best.inlier_count) best = alignment;
+  }
+  if (best.inlier_count < kMinInlierShare * static_cast<double>(samples_.size()))
+    return {CameraMotion::Kind::kUnrecognized};
+  const double distance = std::sqrt(best.squared_displacement_sum / best.inlier_count);
+  if (distance < kMinReportedDistanceMeters) return {};
+  return {CameraMotion::Kind::kMoved, distance};
+}
+
+}  // namespace viewcast::capture

@@ -1,0 +1,41 @@
+// Tells whether a camera has moved since a reference image of the empty room.
+//
+// It aligns a sample of the present depths to the reference, by point-to-plane steps with a robust loss that ignores
+// dancers and moved furniture. A motion that leaves every visible surface on itself cannot be detected, such as a turn
+// about the vertical axis by a camera that sees only the floor.
+#pragma once
+
+#include "tools/depth_frames/surface_map.h"
+
+namespace viewcast::capture {
+
+struct CameraMotion {
+  enum class Kind : uint8_t {
+    kNone,
+    kMoved,
+    kUnrecognized,  // Too little of the reference is visible: the camera has moved far, or is covered.
+  };
+  Kind kind = Kind::kNone;
+  double distance_meters = 0;  // Of kMoved: the RMS distance by which the room's surfaces have moved.
+};
+
+class BumpDetector {
+ public:
+  static constexpr double kMinReportedDistanceMeters = 0.01;
+
+  explicit BumpDetector(const DepthFrame& reference);
+
+  // The frame has the size of the reference.
+  [[nodiscard]] CameraMotion measure_motion(const DepthFrame& frame) const;
+
+ private:
+  struct Sample {
+    size_t pixel;
+    Eigen::Vector3d ray;
+  };
+
+  SurfaceMap reference_;
+  std::vector<Sample> samples_;  // Of the pixels that show a surfel of the reference.
+};
+
+}  // namespace viewcast::capture

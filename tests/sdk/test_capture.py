@@ -1,0 +1,162 @@
+"""`viewcast capture` and `viewcast calibration`, on real processes from a bundle to a decoding viewer."""
+
+import json
+import os
+import shutil
+import signal
+import statistics
+import subprocess
+import sys
+import time
+import unittest
+from pathlib import Path
+
+import capture_support
+from capture_support import Studio, check_rehearsal, decode_points, write_image_directory
+from support import EXECUTABLE, SOURCE_DIRECTORY, run_program
+
+from viewcast_tools.local_site import TIMEOUT_S
+
+WIDE_VOLUME = "volume_min_meters = [-20, -20, -20]\nvolume_max_meters = [20, 20, 20]"
+HEADER = {"width": 64, "height": 48, "color_width": 64, "color_height": 48, "fx": 60, "fy": 60, "cx": 32, "cy": 24}
+DEPTHS = (2000).to_bytes(2, "little") * (64 * 48)
+COLORS = bytes([200, 0, 0]) * (64 * 48)
+DELAYS = "capture_delay_ms = 20\nmax_capture_delay_ms = 30"
+
+
+def format_frame(**members):
+    return json.dumps(HEADER | members).encode() + b"\n" + DEPTHS + COLORS
+
+
+def get_child_id(capture):
+    [child_id] = "".join(
+        path.read_text() for path in Path(f"/proc/{capture.process.pid}/task").glob("*/children")
+    ).split()
+    return int(child_id)
+
+
+class RehearsalTest(unittest.TestCase):
+    def test_calibrated_cameras_publish_only_the_dancer_and_report_a_bump_after_a_reconnection(self):
+        studio, capture = check_rehearsal(self, EXECUTABLE)
+        os.replace(studio.directory / "bumped-0.raw", studio.directory / "dancer-0.raw")
+        os.kill(get_child_id(capture), signal.SIGKILL)
+        capture.wait_for_log(r"(?s)studio/0: the camera is disconnected.*studio/0: the camera is connected")
+        capture.wait_for_log(r"studio/0: warning: the camera has moved, which displaces the room by \d\d mm")
+        self.assertNotRegex(capture.read_log(), "studio/[12]: warning: the camera")
+        studio.receive_frames(capture, "studio/0", 1)
+
+
+class SourceTest(unittest.TestCase):
+    def setUp(self):
+        self.studio = self.enterContext(Studio())
+        self.studio.start_gateway()
+        (self.studio.directory / "wall.raw").write_bytes(format_frame())
+
+    def start_capture(self, source, **options):
+        self.studio.write_rig(source, settings=WIDE_VOLUME)
+        return self.studio.start_capture(**options)
+
+    def receive_points(self, capture):
+        return decode_points(self.studio.receive_frames(capture, "studio/0", 3)[-1])
+
+    def test_a_fifo_survives_a_writer_that_ends_within_a_frame(self):
+        path = self.studio.directory / "frames"
+        os.mkfifo(path)
+        capture = self.start_capture('pipe = "frames"')
+        path.write_bytes(format_frame(capture_time_us=time.monotonic_ns() // 1000) + format_frame()[:-100])
+        capture.wait_for_log("will be reconnected: studio/0: the input ends within frame 1")
+        with path.open("wb") as fifo:
+            self.studio.start_writer("wall.raw", stdout=fifo)
+        positions, _ = self.receive_points(capture)
+        self.assertAlmostEqual(statistics.mean(z for _, _, z in positions), 0.5, delta=0.01)
+
+    def test_a_driver_that_hangs_is_replaced(self):
+        capture = self.start_capture(
+            f"command = {json.dumps([sys.executable, '-B', capture_support.__file__, 'wall.raw'])}"
+        )
+        capture.wait_for_log("publishing depths of 64 by 48")
+        os.kill(get_child_id(capture), signal.SIGSTOP)
+        capture.wait_for_log("(?s)its driver wrote nothing for 3 s.*the camera is connected")
+        self.receive_points(capture)
+
+    def test_an_imported_calibration_places_the_camera(self):
+        # The camera is 1.5 m high and 3 m from the centre. OpenCV's axes differ from the studio's by half a turn.
+        matrix = [[1, 0, 0, 0], [0, -1, 0, 1.5], [0, 0, -1, 3], [0, 0, 0, 1]]
+        (self.studio.directory / "cameraconfig.json").write_text(json.dumps({"camera": [{"trafo": matrix}]}))
+        tables = self.studio.run_command("calibration", "import", "cameraconfig.json", "--fov-deg", "60", "45")
+        (self.studio.directory / "cameras.toml").write_text(tables)
+        write_image_directory(self.studio.directory / "wall.raw", self.studio.directory / "take")
+        positions, _ = self.receive_points(self.start_capture('directory = "take"\nloop = true'))
+        self.assertAlmostEqual(statistics.mean(z for _, _, z in positions), 1, delta=0.01)
+
+    def test_a_directory_without_a_loop_ends_the_command(self):
+        write_image_directory(self.studio.directory / "wall.raw", self.studio.directory / "take")
+        capture = self.start_capture('directory = "take"\nframes_per_second = 2')
+        self.assertEqual(capture.process.wait(TIMEOUT_S), 0)
+        self.assertIn("publishing depths", capture.read_log())
+
+    def check_red_wall(self, capture, width_meters):
+        positions, colors = self.receive_points(capture)
+        self.assertEqual(len(positions), 640 * 480)
+        self.assertAlmostEqual(positions[0][2], 0.5, delta=0.01)
+        self.assertAlmostEqual(positions[-1][0] - positions[0][0], width_meters, delta=0.02)
+        self.assertAlmostEqual(colors[0][0] - colors[0][2], 200, delta=10)
+
+    def test_reads_a_software_device_of_openni2(self):
+        # OpenNI2 loads the modules that lie beside the library.
+        module = self.studio.directory / "OpenNI2/Drivers/libSoftware.so.0"
+        module.parent.mkdir(parents=True)
+        shutil.copy(*Path("/usr/lib").glob("*/libOpenNI2.so.0"), self.studio.directory)
+        source = SOURCE_DIRECTORY / "tests/sdk/openni2_module.cpp"
+        run_program("c++", "-O1", "-shared", "-fPIC", "-I/usr/include/openni2", "-o", module, source)
+        environment = os.environ | {"LD_LIBRARY_PATH": str(self.studio.directory)}
+        self.check_red_wall(
+            self.start_capture(f'sensor = "openni2"\ndevice = "software"\n{DELAYS}', env=environment), 4
+        )
+
+    def test_reads_a_recording_of_libfreenect(self):
+        recording = self.studio.directory / "kinect"
+        recording.mkdir()
+        (recording / "d-1.pgm").write_bytes(b"P5 640 480 65535\n" + (2000).to_bytes(2, "little") * (640 * 480))
+        (recording / "r-1.ppm").write_bytes(b"P6 640 480 255\n" + bytes([200, 0, 0]) * (640 * 480))
+        lines = []
+        for index in range(1800):
+            for kind, extension in (("r", "ppm"), ("d", "pgm")):
+                lines.append(f"{kind}-{1 + index / 30:.6f}-{index}.{extension}")
+                os.link(recording / f"{kind}-1.{extension}", recording / lines[-1])
+        (recording / "INDEX.txt").write_text("\n".join(lines) + "\n")
+        # Debian's fakenect refuses the mode of registered depths, but plays any depths. So a shim accepts the mode.
+        shim = self.studio.directory / "shim.so"
+        source = (
+            "#include <libfreenect.h>\nfreenect_frame_mode freenect_find_depth_mode(freenect_resolution resolution,"
+        )
+        source += "freenect_depth_format format) { return (freenect_frame_mode){.depth_format = format}; }"
+        run_program("cc", "-shared", "-fPIC", "-o", shim, "-xc", "-", input=source)
+        [library] = Path("/usr/lib").glob("*/fakenect/libfreenect.so.0.5")
+        environment = os.environ | {"LD_PRELOAD": f"{shim} {library}", "FAKENECT_PATH": str(recording)}
+        self.check_red_wall(self.start_capture(f'sensor = "freenect"\n{DELAYS}', env=environment), 2.43)
+
+    def test_errors_name_the_cause_and_exit_with_2(self):
+        pipe = 'pipe = "-"'
+        cases = [
+            ([pipe], "", b"", "nothing tells the dancers from the room.*--learn-room"),
+            ([pipe, 'command = ["true"]'], "", b"", "studio/0: the camera has no pose in cameras.toml"),
+            ([pipe, pipe], "", b"", "studio/0 has the same source"),
+            ([""], "", b"", "needs one of sensor, directory, command and pipe"),
+            ([pipe + "\nloop = true"], "", b"", "loop"),
+            (['pipe = "wall.raw"'], "", b"", "or a FIFO"),
+            (['sensor = "openni2"'], "", b"", "needs max_capture_delay_ms"),
+            (['command = ["./absent"]'], WIDE_VOLUME, b"", "cannot execute ./absent"),
+            ([pipe], "volume_max_meters = [1, 1, 1]", b"", "volume_min_meters"),
+            ([pipe], 'dancers_bundle = "bundles/clients/studio/camera-1"', b"", "not of camera studio/1"),
+            ([pipe], WIDE_VOLUME, format_frame(), "neither capture_time_us nor arrival_time_us"),
+            ([pipe], WIDE_VOLUME, format_frame(capture_time_us=time.time_ns() // 1000), "CLOCK_MONOTONIC"),
+        ]
+        for sources, settings, content, pattern in cases:
+            self.studio.write_rig(*sources, settings=settings)
+            command = [EXECUTABLE, "capture", "rig.toml"]
+            result = subprocess.run(
+                command, cwd=self.studio.directory, input=content, capture_output=True, timeout=TIMEOUT_S, check=False
+            )
+            self.assertRegex(result.stderr.decode(), pattern)
+            self.assertEqual(result.returncode, 2, pattern)

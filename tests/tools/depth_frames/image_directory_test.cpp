@@ -1,0 +1,140 @@
+#include "tools/depth_frames/image_directory.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "core/base/error.h"
+#include "support/temporary_directory.h"
+
+namespace viewcast::capture {
+namespace {
+
+using namespace std::string_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr const char* kIntrinsics = R"({"fx": 500, "fy": 501, "cx": 0.5, "cy": 0.25})";
+
+// All images have 2 by 1 pixels. The decoder tests no checksum of a PNG file.
+std::string make_depth_png(char value, char bit_depth = 16) {
+  const std::string pixels = "\0\0"s + value + "\x10\0"s;
+  return "\x89PNG\r\n\x1a\n\0\0\0\x0dIHDR\0\0\0\2\0\0\0\1"s + bit_depth + "\0\0\0\0crc."s +
+         "\0\0\0\x10IDAT\x78\x01\x01\x05\0\xfa\xff"s + pixels + "sum.crc.\0\0\0\0IENDcrc."s;
+}
+
+std::string make_color_ppm(char value) {
+  return "P6 2 1 255\n" + std::string(6, value);
+}
+
+class ImageDirectoryTest : public testing::Test {
+ protected:
+  void add_file(const std::string& name, const std::string& content) {
+    std::filesystem::create_directories((options_.path / name).parent_path());
+    std::ofstream(options_.path / name) << content;
+  }
+
+  // Each frame's first depth and first colour value.
+  [[nodiscard]] std::vector<std::pair<int, int>> list_frames() const {
+    const ImageDirectory directory(options_);
+    std::vector<std::pair<int, int>> values;
+    for (size_t index = 0; index < directory.get_frame_count(); ++index) {
+      const DepthFrame frame = directory.load_frame(index);
+      values.emplace_back(frame.depths[0], frame.colors.empty() ? 0 : frame.colors[0]);
+    }
+    return values;
+  }
+
+  void expect_error(const char* text) const {
+    EXPECT_THAT([&] { return list_frames(); }, ThrowsMessage<InputError>(HasSubstr(text)));
+  }
+
+  TemporaryDirectory directory_;
+  DirectoryOptions options_{.path = directory_.get_path()};
+};
+
+TEST_F(ImageDirectoryTest, PairsAndOrdersTheUsualLayoutsByNumber) {
+  const std::pair<const char*, const char*> layouts[] = {{"depth/{}.png", "color/{}.ppm"},
+                                                         {"frame-{:06}.depth.png", "frame-{:06}.color.ppm"},
+                                                         {"Depth_{}.png", "RGB_{}.ppm"},
+                                                         {"rgbd/cam1_{}_depth.png", "rgbd/cam1_{}.ppm"},
+                                                         {"d/{}.png", "image/{}.ppm"}};
+  for (const auto& [depth_name, color_name] : layouts) {
+    options_.path = directory_.get_path() / std::to_string(std::hash<std::string>()(depth_name));
+    for (const int number : {9, 10, 11, 100}) {
+      add_file(fmt::format(fmt::runtime(depth_name), number), make_depth_png(static_cast<char>(number)));
+      if (number != 10)
+        add_file(fmt::format(fmt::runtime(color_name), number), make_color_ppm(static_cast<char>(number)));
+    }
+    add_file("00009.mask.png", "");
+    add_file("._9.png", "");
+    add_file("intrinsics.json", kIntrinsics);
+    EXPECT_THAT(list_frames(), ElementsAre(std::pair(9, 9), std::pair(11, 11), std::pair(100, 100))) << depth_name;
+    EXPECT_EQ(ImageDirectory(options_).get_unpaired_count(), 1U);
+  }
+}
+
+TEST_F(ImageDirectoryTest, PairsTimestampsAndKnowsTheUnitOfATumRecording) {
+  add_file("depth.txt", "");
+  add_file("depth/1305031102.160407.png", make_depth_png(1));
+  add_file("depth/1305031102.194330.png", make_depth_png(2));
+  add_file("rgb/1305031102.175304.ppm", make_color_ppm(3));
+  add_file("rgb/1305031102.211214.ppm", make_color_ppm(4));
+  add_file("intrinsics.json", kIntrinsics);
+  EXPECT_THAT(list_frames(), ElementsAre(std::pair(1, 3), std::pair(2, 4)));
+  EXPECT_EQ(ImageDirectory(options_).load_frame(0).sensor.depth_unit_meters, 0.0002F);
+  options_.depth_unit_meters = 0.01F;
+  EXPECT_EQ(ImageDirectory(options_).load_frame(0).sensor.depth_unit_meters, 0.01F);
+}
+
+TEST_F(ImageDirectoryTest, ReadsTheUsualIntrinsicsFiles) {
+  add_file("depth.png", make_depth_png(1));
+  const std::pair<const char*, const char*> files[] = {
+      {"camera_intrinsic.json", R"({"width": 2, "intrinsic_matrix": [500, 0, 0, 0, 501, 0, 0.5, 0.25, 1]})"},
+      {"intrinsics.json", R"({"fx": 500, "fy": 501, "ppx": 0.5, "ppy": 0.25, "depth_scale": 0.001})"},
+      {"cam_K.txt", "500 0 0.5\n0 501 0.25\n0 0 1\n"},
+      {"intrinsic/intrinsic_depth.txt", "5e2 0 0.5 0\n0 501 0.25 0\n0 0 1 0\n0 0 0 1"}};
+  add_file("intrinsic/intrinsic_color.txt", "");
+  for (const auto& [name, content] : files) {
+    add_file(name, content);
+    const SensorModel sensor = ImageDirectory(options_).load_frame(0).sensor;
+    EXPECT_TRUE(sensor.depth == (Lens{2, 1, {500, 501}, {0.5F, 0.25F}})) << name;
+    EXPECT_EQ(sensor.depth_unit_meters, 0.001F);
+    std::filesystem::remove(options_.path / name);
+  }
+}
+
+TEST_F(ImageDirectoryTest, ReadsNumpyArraysOfMillimetersAndOfMeters) {
+  const auto make_array = [](const char* type, const std::string& values) {
+    return "\x93NUMPY\x01\0\x76\0"s +
+           fmt::format("{{'descr': '{}', 'fortran_order': False, 'shape': (1, 2), }}  \n", type) + values;
+  };
+  add_file("intrinsics.json", kIntrinsics);
+  add_file("0.npy", make_array("<u2", "\1\1\0\0"s));
+  EXPECT_THAT(ImageDirectory(options_).load_frame(0).depths, ElementsAre(257, 0));
+  add_file("0.npy", make_array("<f4", "\0\0\xc0\x3f\0\0\xc0\x7f"s));
+  EXPECT_THAT(ImageDirectory(options_).load_frame(0).depths, ElementsAre(1500, 0));
+  add_file("0.npy", make_array("<f4", "1234"));
+  expect_error("does not match the array's shape");
+}
+
+TEST_F(ImageDirectoryTest, ErrorsNameTheCause) {
+  expect_error("found no depth image");
+  add_file("depth/1.png", make_depth_png(1, 8));
+  expect_error("found 0 intrinsics files");
+  add_file("intrinsics.json", R"({"width": 4, "height": 2, "fx": 500, "fy": 501, "cx": 0.5, "cy": 0.25})");
+  expect_error("depth/1.png: expected a 16-bit PNG");
+  add_file("depth/1.png", make_depth_png(1).substr(0, 45));
+  expect_error("depth/1.png: the image is damaged");
+  add_file("depth/1.png", make_depth_png(1));
+  expect_error("has 2 by 1 pixels, but the intrinsics");
+  add_file("depth_of_camera_2/2.png", make_depth_png(1));
+  expect_error("different series");
+  options_.path /= "absent";
+  expect_error("No such file or directory");
+}
+
+}  // namespace
+}  // namespace viewcast::capture

@@ -1,0 +1,40 @@
+#include "tools/marker_calibration/bump_detector.h"
+
+#include <gmock/gmock.h>
+
+#include "rendered_rig.h"
+
+namespace viewcast::capture {
+namespace {
+
+using Kind = CameraMotion::Kind;
+
+class BumpDetectorTest : public testing::TestWithParam<SensorKind> {
+ protected:
+  CameraMotion measure_motion() { return detector_.measure_motion(rig_.render_frames(0, 1, 0)[0]); }
+
+  RenderedRig rig_{{.seed = 3, .sensor_kind = GetParam(), .camera_count = 1}};
+  BumpDetector detector_{average_frames(rig_.render_frames(0, 15, 0))};
+};
+INSTANTIATE_TEST_SUITE_P(Sensors, BumpDetectorTest,
+                         testing::Values(SensorKind::kStereo, SensorKind::kTimeOfFlight, SensorKind::kStructuredLight));
+
+TEST_P(BumpDetectorTest, ReportsATiltOfHalfADegreeButNoDancers) {
+  for (const double x : {-0.7, 0.0, 0.7}) rig_.add_dancer(x, 0.5);
+  EXPECT_EQ(measure_motion().kind, Kind::kNone);
+  rig_.cameras[0].pose.linear() = Eigen::AngleAxisd(0.0087, Eigen::Vector3d::UnitX()) * rig_.cameras[0].pose.linear();
+  const CameraMotion motion = measure_motion();
+  EXPECT_EQ(motion.kind, Kind::kMoved);
+  EXPECT_NEAR(motion.distance_meters, 0.025, 0.015);
+}
+
+TEST_P(BumpDetectorTest, ReportsACameraThatFellOverOrIsCovered) {
+  DepthFrame covered_frame = rig_.render_frames(0, 1, 0)[0];
+  std::ranges::fill(covered_frame.depths, 0);
+  EXPECT_EQ(detector_.measure_motion(covered_frame).kind, Kind::kUnrecognized);
+  rig_.cameras[0].pose.rotate(Eigen::AngleAxisd(1, Eigen::Vector3d::UnitZ()));
+  EXPECT_NE(measure_motion().kind, Kind::kNone);
+}
+
+}  // namespace
+}  // namespace viewcast::capture
