@@ -30,8 +30,14 @@ other. The cost is that a publisher's credential is now trusted with the state, 
 The gateway checks its own copy as well as the mark. An `off` thus acts before the publishers answer, and also hides a
 publisher that was cut off.
 
-A gateway without any source confirms no `off`. A replacement that the cameras do not reach looks exactly like the gateway
-of a site whose cameras are switched off, so the operator must state the difference with `--absent`.
+An absent source can leak only through a gateway that the command has not reached, which is a replaced process that still
+runs. `ContactMonitor` collects the evidence for one: a peer has seen the same site and index at another address, or no peer
+answers at all. Only then does `air off` wait for sources that are switched off. A source that vanished from this process is
+also named under `starts_off_air`, because it may hold the `on` through a power cut of the gateways.
+
+A gateway without contact cannot tell whether it was cut off and replaced, or its peers have crashed. Its publishers make
+that irrelevant: one that dials every gateway is known to the sibling, whose `air off` reaches or names it. The gateway
+withholds only the others from outside viewers. The rule has no stored state, so a restart does not end it.
 
 ## What failed
 
@@ -40,3 +46,10 @@ of a site whose cameras are switched off, so the operator must state the differe
   the air.
 - A process knows only the time of the last `on`. A reliable subscription that still lacks a message from before the off
   period therefore gets a `withheld` gap, although that message was public.
+- The first version required every known source, and at least one. `air off` in a studio whose cameras were switched off then
+  needed `--absent all`, which teaches operators to pass it always.
+- The first version also had no rule for a gateway without contact. In `restart_ends_isolation`, a camera that dialed only
+  the replaced gateway gave a guest 75 frames in 5 s, where 0.4.0 gave none. The rule of 0.4.0 refused every source, and so
+  refused guests after two ordinary crashes.
+- Not built: refusing every `air off` after a site's only gateway has been replaced. It would cover publishers that the
+  replacement has never known, but the usual cause is a dead machine, and no evidence would ever end the refusal.

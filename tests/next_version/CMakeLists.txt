@@ -24,7 +24,8 @@ function(edit_source path old_text new_text)
   file(CONFIGURE OUTPUT ${edited_directory}/${path} CONTENT "${edited_text}" @ONLY)
 endfunction()
 
-edit_source(core/session/protocol_version.h ";\n  uint64_t capabilities = k" " + 1;\n  uint64_t capabilities = 64 | k")
+edit_source(core/session/protocol_version.h ";\n  uint64_t capabilities = 0;  //"
+            " + 1;\n  uint64_t capabilities = 64;  //")
 edit_source(core/gateway/gateway.cpp "lifecycle_.send_role(now, peer);" "lifecycle_.send_role(now, peer);
     transport_.set_state(now, peer, Topic{254}, ByteVector(2000, 1), true);
     transport_.send_event(now, peer, Topic{255}, ByteVector(20, 1));")

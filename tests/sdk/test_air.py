@@ -42,10 +42,8 @@ class AirTest(SiteTestCase):
         silent_socket.bind(("127.0.0.1", 0))
         return f"127.0.0.1:{silent_socket.getsockname()[1]}"
 
-    def run_air(self, command, *options, absent_sources="all"):
+    def run_air(self, command, *options):
         arguments = [EXECUTABLE, "air", command, self.url, *options]
-        if absent_sources and command != "show":
-            arguments += ["--absent", absent_sources]
         result = subprocess.run(arguments, capture_output=True, text=True, check=False)
         return result.returncode, result.stdout + result.stderr
 
@@ -106,7 +104,7 @@ class AirTest(SiteTestCase):
             return payload in events
 
         wait_until(lambda: exchange_payload(b"before"), lambda: str(events))
-        self.assertEqual(self.run_air("off", absent_sources=""), OFF_AIR)
+        self.assertEqual(self.run_air("off"), OFF_AIR)
         voice.publish_message(b"private")
         self.assertEqual(self.run_air("on"), ON_AIR)
         wait_until(lambda: exchange_payload(b"after"), lambda: str(events))
@@ -146,22 +144,22 @@ class AirTest(SiteTestCase):
 
             wait_until(lambda read_output=read_output: re.search(notice, read_output()), read_output)
 
-    def test_an_off_is_confirmed_only_by_every_source(self):
-        addresses = [self.start_gateway()]
-        exit_code, output = self.run_air("off", absent_sources="")
+    def test_without_contact_an_off_is_confirmed_only_by_every_source(self):
+        addresses = [self.start_gateway(peer_address=self.reserve_silent_address())]
+        exit_code, output = self.run_air("off")
         self.assertEqual(exit_code, 1)
         self.assertIn("NOT confirmed: no camera or track is connected", output)
         credentials = self.site.directory / "space/credentials/wings"
         with tracks.TrackClient(addresses, credentials / "track-voice.pem"):
-            wait_until(lambda: self.run_air("off", absent_sources="") == OFF_AIR, lambda: "the track does not confirm")
+            wait_until(lambda: self.run_air("off") == OFF_AIR, lambda: "the track does not confirm")
         with viewcast.Publisher(addresses, credentials / "camera-0.pem") as camera:
             wait_until(lambda: camera.get_status().is_off_air, lambda: "the tally light is still on")
             wait_until((self.site.directory / "wings-gateway-0.cameras").exists, lambda: "the camera is not stored")
-            self.assertEqual(self.run_air("off", absent_sources=""), OFF_AIR)
-        exit_code, output = self.run_air("off", absent_sources="camera-1")
+            self.assertEqual(self.run_air("off"), OFF_AIR)
+        exit_code, output = self.run_air("off", "--absent", "camera-1")
         self.assertEqual(exit_code, 3)
         self.assertIn("NOT confirmed by camera-0. ", output)
-        self.assertEqual(self.run_air("off", absent_sources="camera-1,camera-0"), OFF_AIR)
+        self.assertEqual(self.run_air("off", "--absent", "camera-1,camera-0"), OFF_AIR)
 
     def test_status_200_without_the_gateways_tag_and_state_confirms_nothing(self):
         server = self.enterContext(socket.create_server(("127.0.0.1", 0)))
@@ -232,7 +230,7 @@ class AirTest(SiteTestCase):
     def test_the_state_survives_a_change_of_the_index_and_of_the_spelling_of_the_name(self):
         peer_address = self.reserve_silent_address()
         self.start_gateway(peer_address=peer_address)
-        self.assertEqual(self.run_air("off"), OFF_AIR)
+        self.assertEqual(self.run_air("off", "--absent", "all"), OFF_AIR)
         self.gateway.stop_process()
         (self.site.directory / "wings-gateway-0.air").rename(self.site.directory / "Wings-gateway-1.air")
         self.start_gateway()
@@ -249,7 +247,7 @@ class AirTest(SiteTestCase):
         proxy.close()
         client.recv(4096)
         time.sleep(0.2)
-        self.assertEqual(self.send_request("PUT", "/api/air/off").getresponse().status, 424)
+        self.assertEqual(self.send_request("PUT", "/api/air/off").getresponse().status, 200)
         with socket.create_connection((gateway_url.hostname, gateway_url.port)) as server:
             server.sendall(f"GET /api/air HTTP/1.1\r\nHost: {gateway_url.netloc}\r\nConnection: close\r\n\r\n".encode())
             client.sendall(server.makefile("rb").read())
@@ -258,10 +256,7 @@ class AirTest(SiteTestCase):
 
     def test_a_camera_goes_off_the_air_before_it_connects(self):
         self.start_gateway()
-        exit_code, output = self.run_air("off", "--camera", "3", absent_sources="")
-        self.assertEqual(exit_code, 3)
-        self.assertIn("NOT confirmed by camera-3. ", output)
-        self.assertEqual(self.run_air("show"), (0, "the site is on the air; camera 3 is off the air\n"))
+        self.assertEqual(self.run_air("off", "--camera", "3"), (0, "the site is on the air; camera 3 is off the air\n"))
         self.assertEqual(self.run_air("on", "--camera", "3"), ON_AIR)
 
     def test_a_command_fails_if_it_cannot_be_stored(self):

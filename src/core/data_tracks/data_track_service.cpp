@@ -285,7 +285,8 @@ void DataTrackService::update_tracks(TimePoint now) {
         route.state = std::max(route.state, DataTrackState::kBandwidth);
       }
     }
-    if (context_.access->is_off_air(std::nullopt) && context_.access->is_outside(peer)) {
+    if ((context_.access->is_off_air(std::nullopt) || context_.access->is_withheld(std::nullopt)) &&
+        context_.access->is_outside(peer)) {
       for (DataRoute& route : catalog.routes) {
         if (route.descriptor.get_id().site == context_.site) route.state = DataTrackState::kOffAir;
       }

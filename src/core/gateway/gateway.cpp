@@ -183,7 +183,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
       case Topic::kAirReport:
         return parts_.air_switch.receive_report(now, peer, message);
       case Topic::kStartReport:
-        return parts_.start_barrier.receive_report(peer, message);
+        return parts_.start_barrier.receive_report(now, peer, message);
       case Topic::kSiteRecord:
       case Topic::kDirectoryDigest:
       case Topic::kDirectoryRequest:

@@ -16,7 +16,8 @@ void Lifecycle::advance(TimePoint now) {
   if (!context_.is_open_to_clients && parts_.grid.is_confirmed() && !parts_.start_barrier.awaits_revocations()) {
     open_to_clients(now);
   }
-  parts_.air_switch.advance(now, context_.is_open_to_clients ? ProcessPhase::kRunning : ProcessPhase::kStarting);
+  parts_.air_switch.advance(now, context_.is_open_to_clients ? ProcessPhase::kRunning : ProcessPhase::kStarting,
+                            parts_.start_barrier.get_contact_status());
   parts_.start_barrier.advance(now);
   if (context_.is_open_to_clients && parts_.start_barrier.has_successor()) close_to_clients(now);
   const GatewayRole role = parts_.failover.advance_election(now);

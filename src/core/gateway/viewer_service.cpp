@@ -328,6 +328,8 @@ StreamStatus ViewerService::get_site_status(TimePoint now, PeerId peer, StreamId
 std::optional<RefusalDetail> ViewerService::find_access_refusal(PeerId peer, StreamId stream) const {
   const AccessControl& access = *context_.access;
   if (!access.is_permitted(peer, stream.site)) return RefusalDetail::make_not_permitted(stream.site);
+  if (stream.site == context_.site && access.is_withheld(stream.camera_index) && access.is_outside(peer))
+    return RefusalDetail::make_off_air(stream.site);
   const auto entry = directory_.get_entries().find(stream.site);
   if (entry == directory_.get_entries().end() || !entry->second.record.air_state.is_off_air(stream.camera_index) ||
       (stream.site == context_.site && !access.is_outside(peer))) {

@@ -204,9 +204,10 @@ struct GatewayStatus {
   Duration isolation_duration{};                 // Metered: the total time of is_isolated.
   std::vector<std::string> lost_viewer_names;    // Metered: their sessions timed out, and they have not returned.
   HostLoad host_load;                            // Metered.
-  uint64_t on_air_count = 0;            // How often the whole site has returned to the air since this gateway started.
-  bool is_off_air_since_start = false;  // AirStatus::kOffSinceStart, for the whole site.
-  BitRate uplink_limit;                 // As in GatewayConfig; 0 without one.
+  uint64_t on_air_count = 0;             // How often the whole site has returned to the air since this gateway started.
+  bool is_off_air_since_start = false;   // AirStatus::kOffSinceStart, for the whole site.
+  BitRate uplink_limit;                  // As in GatewayConfig; 0 without one.
+  bool refuses_outside_viewers = false;  // As AirSwitch::withholds_sources.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.site_name, self.gateway_index, self.is_active, self.is_stopping, self.term,
@@ -216,7 +217,7 @@ struct GatewayStatus {
                     self.uplink_condition, self.downlink_condition, self.address_problems, self.departed_site_names,
                     self.unknown_site_names, self.report_age, self.is_off_air, self.remote_silence, self.is_isolated,
                     self.isolation_duration, self.lost_viewer_names, self.host_load, self.on_air_count,
-                    self.is_off_air_since_start, self.uplink_limit);
+                    self.is_off_air_since_start, self.uplink_limit, self.refuses_outside_viewers);
   }
 };
 

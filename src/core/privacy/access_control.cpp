@@ -40,7 +40,8 @@ bool AccessControl::may_send(PeerId peer, SiteId source, std::optional<uint16_t>
   if (source != context_.site) return !is_private;
   const AirReplica& air = air_switch_.get_replica();
   // A publisher that was cut off during an off period could not mark what it captured then.
-  return may_deliver(air.get_status(camera_index), is_private || air.is_private(camera_index, earliest_capture_time),
+  is_private = is_private || air.is_private(camera_index, earliest_capture_time) || is_withheld(camera_index);
+  return may_deliver(air.get_status(camera_index), is_private,
                      is_viewer && locator_.is_inside(peer) ? Recipient::kInsideViewer : Recipient::kOutsider);
 }
 

@@ -44,6 +44,9 @@ class AccessControl {
   }
   // The cameras for which is_off_air may differ from that of the site.
   [[nodiscard]] std::vector<uint16_t> list_commanded_cameras() const;
+  [[nodiscard]] bool is_withheld(std::optional<uint16_t> camera_index) const {
+    return air_switch_.is_withheld(camera_index);
+  }
   [[nodiscard]] bool is_permitted(PeerId viewer, SiteId source) const;
   [[nodiscard]] bool is_outside(PeerId viewer) const { return locator_.is_outside(viewer); }
 

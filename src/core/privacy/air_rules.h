@@ -24,16 +24,18 @@ constexpr bool may_deliver(AirStatus status, bool is_private, Recipient recipien
 struct AirConfirmation {
   bool is_stored = false;                        // On this gateway's disk.
   std::vector<uint16_t> unconfirmed_gateways;    // The indexes of the siblings that have not stored it.
-  std::vector<std::string> unconfirmed_sources;  // Such as "camera-3" and "track-cues", connected or not.
+  std::vector<std::string> unconfirmed_sources;  // Such as "camera-3". Each could bypass the gateways that confirm.
   size_t confirmed_source_count = 0;
-  size_t pending_source_count = 0;  // Of unconfirmed_sources, those with a session.
+  // The site's publishers may all use another process with this gateway's index, so only a source can confirm.
+  bool may_have_duplicate = false;
+  size_t pending_source_count = 0;  // Those that have a session, and have not acknowledged.
+  size_t silent_source_count = 0;   // Those that have not acknowledged, but need not: the gateways hide them.
 };
 
 enum class AirOutcome : uint8_t {
   kNotStored,
   kGatewaysMissing,
-  // The gateway knows of no source. Nothing shows that the site's publishers use it, and not a replacement.
-  kNoSource,
+  kNoSource,  // With may_have_duplicate.
   kSourcesMissing,
   kConfirmed,
 };
@@ -48,7 +50,8 @@ inline AirOutcome judge_confirmation(const AirConfirmation& confirmation, bool i
     return AirOutcome::kGatewaysMissing;
   }
   if (!confirmation.unconfirmed_sources.empty()) return AirOutcome::kSourcesMissing;
-  return confirmation.confirmed_source_count > 0 ? AirOutcome::kConfirmed : AirOutcome::kNoSource;
+  const bool lacks_source = confirmation.may_have_duplicate && confirmation.confirmed_source_count == 0;
+  return lacks_source ? AirOutcome::kNoSource : AirOutcome::kConfirmed;
 }
 
 }  // namespace viewcast

@@ -13,10 +13,6 @@ std::string format_source(const Peer& publisher) {
              : "track-" + make_data_track_id(publisher.identity.site_name, publisher.identity.viewer_name).name;
 }
 
-bool is_closed(const std::optional<AirReport>& report) {
-  return report && report->phase == ProcessPhase::kClosed;
-}
-
 }  // namespace
 
 AirSwitch::AirSwitch(GatewayContext& context, uint64_t issuer_id) : context_(context), issuer_id_(issuer_id) {
@@ -32,17 +28,12 @@ void AirSwitch::add_peer(TimePoint now, PeerId peer) {
 }
 
 void AirSwitch::remove_peer(PeerId peer) {
-  const auto report = reports_.extract(peer);
-  const Peer& entry = context_.peers.at(peer);
-  if (entry.kind != PeerKind::kTrack) return;
-  if (is_closed(report.mapped())) {
-    lost_tracks_.erase(format_source(entry));
-  } else if (lost_tracks_.size() < kMaxDataTrackCount) {
-    lost_tracks_.insert(format_source(entry));
-  }
+  reports_.erase(peer);
 }
 
-void AirSwitch::advance(TimePoint now, ProcessPhase phase) {
+void AirSwitch::advance(TimePoint now, ProcessPhase phase, const ContactStatus& contact) {
+  contact_ = contact;
+  update_withheld_sources();
   if (std::exchange(phase_, phase) != phase || sent_revision_ != replica_.get_revision()) send_reports(now);
 }
 
@@ -50,20 +41,47 @@ void AirSwitch::receive_report(TimePoint now, PeerId peer, ByteSpan bytes) {
   auto report = context_.parse_message<AirReport>(bytes);
   if (!report) return;
   if (replica_.merge_report(now, *report)) {
+    if (const Peer& entry = context_.peers.at(peer); entry.is_client()) record_source(entry, *report);
     reports_.at(peer) = std::move(report);
   } else {
     ++context_.rejections.malformed_message_count;
   }
 }
 
+void AirSwitch::record_source(const Peer& publisher, const AirReport& report) {
+  const bool is_camera = publisher.kind == PeerKind::kCamera;
+  const bool is_closed = report.phase == ProcessPhase::kClosed;
+  if (is_closed && !is_camera) {
+    sources_.erase(format_source(publisher));
+    return;
+  }
+  sources_[format_source(publisher)] = {
+      .state = is_closed ? SourceState::kClosed : SourceState::kOpen,
+      .camera_index = is_camera ? std::optional(publisher.identity.index) : std::nullopt,
+      .dials_every_gateway = report.dialed_address_count >= context_.config.site_gateways.size()};
+  update_withheld_sources();
+}
+
+void AirSwitch::update_withheld_sources() {
+  withheld_sources_.clear();
+  if (context_.config.site_gateways.size() < 2 || !contact_.is_alone || last_on_time_ > contact_.last_contact_time)
+    return;
+  for (const Source& source : std::views::values(sources_)) {
+    if (!source.dials_every_gateway) withheld_sources_.insert(source.camera_index);
+  }
+}
+
 AirReceipt AirSwitch::apply_command(TimePoint now, bool is_off_air, std::optional<uint16_t> camera_index) {
   is_off_air ? replica_.add_off_command(now, issuer_id_, camera_index) : replica_.add_on_command(now, camera_index);
+  if (!is_off_air) last_on_time_ = now;
+  update_withheld_sources();
   send_reports(now);
   return {.history = replica_.get_history(), .is_off_air = is_off_air, .camera_index = camera_index};
 }
 
 bool AirSwitch::take_change() {
-  if (announced_state_ == get_state()) return false;
+  if (announced_state_ == get_state() && announced_withheld_sources_ == withheld_sources_) return false;
+  announced_withheld_sources_ = withheld_sources_;
   announced_state_ = get_state();
   return true;
 }
@@ -100,29 +118,46 @@ void AirSwitch::send_reports(TimePoint now) {
 }
 
 AirConfirmation AirSwitch::get_confirmation(const AirReceipt& receipt) const {
-  std::set<std::string> unconfirmed_sources = list_expected_sources(receipt.camera_index);
+  std::map<std::string, SourceState> sources = list_sources(receipt.camera_index);
   // The session of a publisher's previous process may still be open, so any session confirms for its source.
   std::map<std::string, bool> acknowledgements;
   for (const auto& [peer, report] : reports_) {
     const Peer& entry = context_.peers.at(peer);
-    if (entry.kind == PeerKind::kSibling || is_closed(report)) continue;
-    const std::string source = format_source(entry);
-    if (receipt.camera_index && !unconfirmed_sources.contains(source)) continue;
-    acknowledgements[source] |= report && report->history.includes_history(receipt.history);
+    if (entry.kind == PeerKind::kSibling || (report && report->phase == ProcessPhase::kClosed)) continue;
+    const std::string name = format_source(entry);
+    if (receipt.camera_index && !sources.contains(name)) continue;
+    sources[name] = SourceState::kOpen;
+    acknowledgements[name] |= report && report->history.includes_history(receipt.history);
   }
   AirConfirmation result{.is_stored = stored_ledger_.includes_ledger(receipt.history.ledger),
-                         .unconfirmed_gateways = list_unconfirmed_gateways(receipt)};
-  for (const auto& [source, is_acknowledged] : acknowledgements) {
-    if (is_acknowledged) {
-      unconfirmed_sources.erase(source);
+                         .unconfirmed_gateways = list_unconfirmed_gateways(receipt),
+                         .may_have_duplicate = contact_.replaced_indexes.contains(context_.config.gateway_index) ||
+                                               (contact_.is_alone && contact_.knows_other_site)};
+  for (const auto& [name, state] : sources) {
+    const auto acknowledgement = acknowledgements.find(name);
+    const bool has_session = acknowledgement != acknowledgements.end();
+    if (has_session && acknowledgement->second) {
       ++result.confirmed_source_count;
+      continue;
+    }
+    if (has_session) ++result.pending_source_count;
+    if (needs_acknowledgement(state, receipt.is_off_air)) {
+      result.unconfirmed_sources.push_back(name);
     } else {
-      unconfirmed_sources.insert(source);
-      ++result.pending_source_count;
+      ++result.silent_source_count;
     }
   }
-  result.unconfirmed_sources.assign(unconfirmed_sources.begin(), unconfirmed_sources.end());
   return result;
+}
+
+bool AirSwitch::needs_acknowledgement(SourceState state, bool is_off_air) const {
+  // The source may have restarted at a process that this gateway cannot reach.
+  if (!contact_.replaced_indexes.empty() || (contact_.is_alone && contact_.knows_other_site)) return true;
+  if (state == SourceState::kClosed) return false;
+  // A source may need to pass an `on` to a sibling, and only another gateway can tell that this one is not replaced.
+  if (!is_off_air || contact_.is_alone) return true;
+  // With starts_off_air, an `off` must hold without any disk, so no running process may keep the `on`.
+  return state == SourceState::kOpen && context_.config.starts_off_air;
 }
 
 std::vector<uint16_t> AirSwitch::list_unconfirmed_gateways(const AirReceipt& receipt) const {
@@ -144,14 +179,19 @@ std::vector<uint16_t> AirSwitch::list_unconfirmed_gateways(const AirReceipt& rec
   return indexes;
 }
 
-std::set<std::string> AirSwitch::list_expected_sources(std::optional<uint16_t> camera_index) const {
-  if (camera_index) return {format_camera_source(*camera_index)};
-  std::set<std::string> sources = lost_tracks_;
-  for (const CameraLayout& camera : context_.config.layout.cameras) {
-    sources.insert(format_camera_source(camera.camera_index));
+std::map<std::string, AirSwitch::SourceState> AirSwitch::list_sources(std::optional<uint16_t> camera_index) const {
+  std::map<std::string, SourceState> states;
+  for (const auto& [name, source] : sources_) {
+    if (!camera_index || source.camera_index == camera_index) states.emplace(name, source.state);
   }
-  for (const uint16_t index : context_.expected_camera_indexes) sources.insert(format_camera_source(index));
-  return sources;
+  const auto add_camera = [&](uint16_t index) { states.emplace(format_camera_source(index), SourceState::kUnseen); };
+  if (camera_index) {
+    add_camera(*camera_index);
+    return states;
+  }
+  for (const CameraLayout& camera : context_.config.layout.cameras) add_camera(camera.camera_index);
+  std::ranges::for_each(context_.expected_camera_indexes, add_camera);
+  return states;
 }
 
 }  // namespace viewcast

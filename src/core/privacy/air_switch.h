@@ -3,6 +3,10 @@
 //
 // The host stores the ledger, so an `off` outlasts every restart on an intact disk. An `on` is never stored. Without
 // site.starts_off_air, each start counts as an `on` that precedes every `off`.
+//
+// One invariant covers a gateway that is cut off and replaced: an `off` at any other gateway either names a source as
+// unconfirmed, or that source reaches no outside viewer. A sibling can name only the sources that dial it, so a gateway
+// without contact withholds the others.
 #pragma once
 
 #include <map>
@@ -10,6 +14,7 @@
 
 #include "core/gateway_context/gateway_context.h"
 #include "core/privacy/air_rules.h"
+#include "core/privacy/contact_monitor.h"
 
 namespace viewcast {
 
@@ -36,11 +41,11 @@ class AirSwitch {
   // Ignores viewers and other sites' gateways.
   void add_peer(TimePoint now, PeerId peer);
   void remove_peer(PeerId peer);
-  void advance(TimePoint now, ProcessPhase phase);
+  void advance(TimePoint now, ProcessPhase phase, const ContactStatus& contact);
   void receive_report(TimePoint now, PeerId peer, ByteSpan bytes);
   // Without camera_index, the command is for every camera and for the audio and data tracks.
   AirReceipt apply_command(TimePoint now, bool is_off_air, std::optional<uint16_t> camera_index);
-  // True once after each change of get_state.
+  // True once after each change of get_state or is_withheld.
   bool take_change();
 
   // The host writes each result of take_unsaved_ledger durably, and then passes it to mark_stored. Before the first
@@ -51,29 +56,52 @@ class AirSwitch {
 
   [[nodiscard]] const AirReplica& get_replica() const { return replica_; }
   [[nodiscard]] const AirState& get_state() const { return replica_.get_state(); }
+  // Whether the source stays inside although it may be on the air, until the next contact or an `on` at this gateway.
+  [[nodiscard]] bool is_withheld(std::optional<uint16_t> camera_index) const {
+    return withheld_sources_.contains(camera_index);
+  }
+  [[nodiscard]] bool withholds_sources() const { return !withheld_sources_.empty(); }
   [[nodiscard]] bool has_report(PeerId peer) const { return reports_.at(peer).has_value(); }
   [[nodiscard]] AirConfirmation get_confirmation(const AirReceipt& receipt) const;
 
  private:
+  enum class SourceState : uint8_t {
+    kUnseen,  // It is configured or stored, and has not connected to this process.
+    kOpen,    // It has connected, and may be running, with or without a session.
+    kClosed,  // It has reported ProcessPhase::kClosed.
+  };
+  struct Source {
+    SourceState state = SourceState::kUnseen;
+    std::optional<uint16_t> camera_index;
+    bool dials_every_gateway = true;
+  };
+
+  void record_source(const Peer& publisher, const AirReport& report);
+  void update_withheld_sources();
+  [[nodiscard]] bool needs_acknowledgement(SourceState state, bool is_off_air) const;
   void send_report(TimePoint now, PeerId peer);
   void send_reports(TimePoint now);
   [[nodiscard]] std::vector<uint16_t> list_unconfirmed_gateways(const AirReceipt& receipt) const;
   // The sources that a command concerns, whether or not they are connected.
-  [[nodiscard]] std::set<std::string> list_expected_sources(std::optional<uint16_t> camera_index) const;
+  [[nodiscard]] std::map<std::string, SourceState> list_sources(std::optional<uint16_t> camera_index) const;
 
   GatewayContext& context_;
   uint64_t issuer_id_;
   AirReplica replica_;
   ProcessPhase phase_ = ProcessPhase::kStarting;
   std::map<PeerId, std::optional<AirReport>> reports_;  // The newest of each sibling and publisher.
-  // Tracks whose publisher vanished without ProcessPhase::kClosed. At most kMaxDataTrackCount.
-  std::set<std::string> lost_tracks_;
+  // By name. It has one entry for each credential that has connected, except for closed tracks.
+  std::map<std::string, Source> sources_;
+  ContactStatus contact_;
+  TimePoint last_on_time_ = kDistantPast;  // Of a command at this gateway.
+  std::set<std::optional<uint16_t>> withheld_sources_;
   AirLedger stored_ledger_;
   // What the peers, take_unsaved_ledger's caller and take_change's caller have been given.
   uint64_t sent_revision_ = 0;
   std::optional<uint64_t> saved_revision_;
   std::optional<AirLedger> saved_ledger_;
   AirState announced_state_;
+  std::set<std::optional<uint16_t>> announced_withheld_sources_;
 };
 
 }  // namespace viewcast

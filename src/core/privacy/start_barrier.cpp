@@ -4,11 +4,31 @@
 
 namespace viewcast {
 
-void StartBarrier::receive_report(PeerId peer, ByteSpan bytes) {
-  if (const auto answer = context_.parse_message<StartReport>(bytes)) answers_[peer] = *answer;
+void StartBarrier::add_gateway(TimePoint now, PeerId peer) {
+  contact_.add_gateway(peer);
+  send_report(now, peer);
+}
+
+void StartBarrier::remove_peer(PeerId peer) {
+  answers_.erase(peer);
+  contact_.remove_peer(peer);
+}
+
+void StartBarrier::send_report(TimePoint now, PeerId peer) {
+  StartReport report = sent_report_;
+  report.replaced_indexes = contact_.list_replaced_indexes(context_.peers.at(peer).site);
+  context_.send_state(now, peer, Topic::kStartReport, report);
+}
+
+void StartBarrier::receive_report(TimePoint now, PeerId peer, ByteSpan bytes) {
+  const auto answer = context_.parse_message<StartReport>(bytes);
+  if (!answer) return;
+  answers_[peer] = *answer;
+  contact_.record_report(now, peer, answer->replaced_indexes);
 }
 
 void StartBarrier::advance(TimePoint now) {
+  contact_.advance(now);
   start_time_ = std::min(start_time_, now);
   report_.revocation_version = security_.get_revocation_version();
   report_.site_count = directory_.get_entries().size();
@@ -22,7 +42,7 @@ void StartBarrier::advance(TimePoint now) {
   const StartReport& report = last_peer_before_notice_ ? waiting_report : report_;
   if (std::exchange(sent_report_, report) == report) return;
   for (const auto& [peer, entry] : context_.peers) {
-    if (!entry.is_client()) add_gateway(now, peer);
+    if (!entry.is_client()) send_report(now, peer);
   }
 }
 

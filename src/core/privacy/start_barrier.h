@@ -16,6 +16,7 @@
 
 #include "core/gateway_context/site_directory.h"
 #include "core/privacy/air_switch.h"
+#include "core/privacy/contact_monitor.h"
 #include "core/session/security_provider.h"
 
 namespace viewcast {
@@ -28,12 +29,13 @@ struct StartReport {
   bool has_heard_every_site = false;  // All of them have answered, and the sender started only seconds ago.
   bool awaits_revocations = true;
   uint64_t revocation_version = 0;
-  uint64_t site_count = 0;  // In the sender's directory.
+  uint64_t site_count = 0;                 // In the sender's directory.
+  std::vector<uint16_t> replaced_indexes;  // Of the recipient's site: see ContactMonitor.
 
   bool operator==(const StartReport&) const = default;
   static auto tie_fields(auto& self) {
     return std::tie(self.awaits_peers, self.has_heard_every_site, self.awaits_revocations, self.revocation_version,
-                    self.site_count);
+                    self.site_count, self.replaced_indexes);
   }
 };
 
@@ -48,19 +50,25 @@ class StartBarrier {
 
   StartBarrier(GatewayContext& context, const SecurityProvider& security, const SiteDirectory& directory,
                const AirSwitch& air_switch)
-      : context_(context), security_(security), directory_(directory), air_switch_(air_switch) {}
+      : context_(context),
+        security_(security),
+        directory_(directory),
+        air_switch_(air_switch),
+        contact_(context, directory) {}
 
-  void add_gateway(TimePoint now, PeerId peer) { context_.send_state(now, peer, Topic::kStartReport, sent_report_); }
-  void remove_peer(PeerId peer) { answers_.erase(peer); }
-  void receive_report(PeerId peer, ByteSpan bytes);
+  void add_gateway(TimePoint now, PeerId peer);
+  void remove_peer(PeerId peer);
+  void receive_report(TimePoint now, PeerId peer, ByteSpan bytes);
   void advance(TimePoint now);
 
   // Meanwhile no client and no other site is sent a frame or a track's message.
   [[nodiscard]] bool awaits_revocations() const { return report_.awaits_revocations || has_successor_; }
   // A peer has recently refused this gateway for a newer process.
   [[nodiscard]] bool has_successor() const { return has_successor_; }
+  [[nodiscard]] const ContactStatus& get_contact_status() const { return contact_.get_status(); }
 
  private:
+  void send_report(TimePoint now, PeerId peer);
   void update_wait();
   void update_replacement(TimePoint now);
   // With covers_directory, every site in the directory counts as if it were among `peers`.
@@ -70,6 +78,7 @@ class StartBarrier {
   const SecurityProvider& security_;
   const SiteDirectory& directory_;
   const AirSwitch& air_switch_;
+  ContactMonitor contact_;
   TimePoint start_time_ = kNever;
   uint64_t replacement_notice_count_ = 0;
   std::optional<PeerId> last_peer_before_notice_;  // Empty once the newest notice has its answer.

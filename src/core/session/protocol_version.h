@@ -10,18 +10,11 @@
 
 namespace viewcast {
 
-// A gateway sends Topic::kAirLedgers to each gateway that connects.
-inline constexpr uint64_t kAirLedgerCapability = 1U << 0U;
-// A gateway sends a StartReport, and keeps what is off the air from outside viewers by the rule of ViewerLocator.
-inline constexpr uint64_t kAirGuardCapability = 1U << 1U;
-// A gateway takes no gap in a layer with TrackDescriptor::is_intermittent for a failure.
-inline constexpr uint64_t kIntermittentLayerCapability = 1U << 5U;
-
 // The defaults are this build's. Release 0.1.0 speaks version 1, and releases 0.2.0 to 0.4.0 version 2.
 struct ProtocolSupport {
   uint32_t min_version = 3;
   uint32_t max_version = 3;
-  uint64_t capabilities = kAirLedgerCapability | kAirGuardCapability | kIntermittentLayerCapability;
+  uint64_t capabilities = 0;  // One bit for each optional feature. Version 3 has none yet.
 
   bool operator==(const ProtocolSupport&) const = default;
   static auto tie_fields(auto& self) { return std::tie(self.min_version, self.max_version, self.capabilities); }

@@ -53,10 +53,11 @@ struct AirReport {
   AirHistory history;
   std::vector<OnAirDuration> on_air_durations;
   ProcessPhase phase = ProcessPhase::kStarting;
-  bool is_stored = false;  // The ledger is on the sending gateway's disk.
+  bool is_stored = false;             // The ledger is on the sending gateway's disk.
+  uint64_t dialed_address_count = 0;  // How many gateway addresses the sending publisher has.
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.history, self.on_air_durations, self.phase, self.is_stored);
+    return std::tie(self.history, self.on_air_durations, self.phase, self.is_stored, self.dialed_address_count);
   }
 };
 

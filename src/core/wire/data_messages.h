@@ -223,12 +223,8 @@ struct DataSubscriptions {
   std::vector<DataTrackId> backup_tracks;  // One copy of each, if the receiver has room.
   // Of the tracks above, those that the receiver is to get on its own backup route too.
   std::vector<DataTrackId> dual_route_tracks;
-  // The receiver is to add no copies against loss, since they cause it.
-  bool is_downlink_full = false;
 
-  static auto tie_fields(auto& self) {
-    return std::tie(self.tracks, self.backup_tracks, self.dual_route_tracks, self.is_downlink_full);
-  }
+  static auto tie_fields(auto& self) { return std::tie(self.tracks, self.backup_tracks, self.dual_route_tracks); }
 };
 
 // Also asks for the DataCatalog.

@@ -31,7 +31,7 @@ std::string describe_missing_gateways(const AirConfirmation& confirmation, bool 
 std::string describe_missing_sources(const AirConfirmation& confirmation, bool is_off_air) {
   return fmt::format("{}{}. {}", kMissingSourcesPrefix, fmt::join(confirmation.unconfirmed_sources, ", "),
                      is_off_air ? "Every gateway that this one knows is off the air. Check that those sources are "
-                                  "stopped, because they could still send through a replaced gateway"
+                                  "stopped, because they have not learned of the command"
                                 : "A gateway is unreachable, so those sources may still be off the air");
 }
 
@@ -139,8 +139,8 @@ std::optional<HttpResponse> AirEndpoint::poll_command(const Command& command, co
       return make_text_response(503, describe_missing_gateways(confirmation, command.is_off_air));
     case AirOutcome::kNoSource:
       return describe_partial_confirmation(
-          "applied, but NOT confirmed: no camera or track is connected to this gateway. If it was revoked or replaced, "
-          "give the command to its replacement");
+          "applied, but NOT confirmed: no camera or track is connected to this gateway, which has replaced another or "
+          "reaches no other site. If a second process with its index runs, give the command to that one too");
     case AirOutcome::kSourcesMissing:
       return describe_partial_confirmation(describe_missing_sources(confirmation, command.is_off_air));
     case AirOutcome::kConfirmed:

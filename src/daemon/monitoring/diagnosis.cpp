@@ -127,6 +127,16 @@ std::vector<Problem> diagnose_space(const SpaceStatus& status, const std::set<St
   for (const SiteStatus& site : status.gateway.sites) {
     if (reachable.contains(site.site_name)) add_peer_problems(problems, status, site);
   }
+  if (status.gateway.refuses_outside_viewers && !status.gateway.is_off_air) {
+    problems.push_back(
+        {.kind = "outside_viewers_refused",
+         .site_name = status.gateway.site_name,
+         .description = fmt::format("gateway {} refuses outside viewers, because it may have missed an `air off`",
+                                    status.gateway.gateway_index),
+         .remedy = "Reconnect it to another gateway. If the site should be on the air, run `viewcast air on` on it. "
+                   "Give every camera and track the addresses of all the site's gateways, so that this cannot recur.",
+         .evidence = Evidence::kSetting});
+  }
   for (const GatewayStatus* gateway : gateways)
     std::ranges::move(diagnose_site(*gateway, gateways), std::back_inserter(problems));
   std::ranges::move(

@@ -25,6 +25,7 @@ void adopt_site_figures(GatewayStatus& standby, GatewayStatus active) {
   standby.is_off_air = active.is_off_air;
   standby.is_off_air_since_start = active.is_off_air_since_start;
   standby.on_air_count = active.on_air_count;
+  standby.refuses_outside_viewers = active.refuses_outside_viewers;
   standby.is_isolated = active.is_isolated;
   standby.isolation_duration = active.isolation_duration;
   standby.lost_viewer_names = std::move(active.lost_viewer_names);

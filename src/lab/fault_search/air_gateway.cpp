@@ -46,9 +46,11 @@ class AirGateway final : public simulator::Program {
         request->is_applied = true;
       }
       if (now > request->time + kAirConfirmationTimeout) continue;
-      const AirOutcome outcome = judge_confirmation(air_switch.get_confirmation(receipt), request->is_off_air);
+      const AirConfirmation confirmation = air_switch.get_confirmation(receipt);
+      const AirOutcome outcome = judge_confirmation(confirmation, request->is_off_air);
       // On intact disks, the gateways alone keep an `off`.
       const bool needs_sources = request->is_off_air && run_.starts_off_air;
+      if (needs_sources && confirmation.silent_source_count > 0) continue;
       if (outcome == AirOutcome::kConfirmed || (outcome == AirOutcome::kSourcesMissing && !needs_sources)) {
         request->confirmation_time = now;
       }

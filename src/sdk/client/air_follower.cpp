@@ -11,7 +11,8 @@ AirFollower::AirFollower(Transport& transport, const Identity& identity)
     : transport_(transport),
       camera_index_(identity.role == Role::kCamera ? std::optional(identity.index) : std::nullopt) {}
 
-void AirFollower::add_gateway(TimePoint now, PeerId gateway) {
+void AirFollower::add_gateway(TimePoint now, PeerId gateway, size_t dialed_address_count) {
+  dialed_address_count_ = dialed_address_count;
   gateways_.insert(gateway);
   send_reports(now);
 }
@@ -29,9 +30,9 @@ void AirFollower::report_closure(TimePoint now) {
 }
 
 void AirFollower::send_reports(TimePoint now) {
-  for (const PeerId gateway : gateways_) {
-    transport_.set_state(now, gateway, Topic::kAirReport, encode_message(replica_.make_report(now, phase_)));
-  }
+  AirReport report = replica_.make_report(now, phase_);
+  report.dialed_address_count = dialed_address_count_;
+  for (const PeerId gateway : gateways_) transport_.set_state(now, gateway, Topic::kAirReport, encode_message(report));
 }
 
 void PictureHistory::record_frame(const FrameInfo& info, Duration lookahead, Duration retention_time) {

@@ -17,7 +17,7 @@ class AirFollower {
  public:
   AirFollower(Transport& transport, const Identity& identity);
 
-  void add_gateway(TimePoint now, PeerId gateway);
+  void add_gateway(TimePoint now, PeerId gateway, size_t dialed_address_count);
   void remove_gateway(PeerId gateway) { gateways_.erase(gateway); }
   void receive_report(TimePoint now, ByteSpan bytes);
   // Tells the gateways that a later `air off` need not wait for this publisher.
@@ -36,6 +36,7 @@ class AirFollower {
   Transport& transport_;
   std::optional<uint16_t> camera_index_;
   std::set<PeerId> gateways_;
+  size_t dialed_address_count_ = 0;
   AirReplica replica_;
   ProcessPhase phase_ = ProcessPhase::kRunning;
   bool is_informed_ = false;

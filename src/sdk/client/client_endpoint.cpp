@@ -133,7 +133,7 @@ void ClientEndpoint::on_peer_connected(TimePoint now, PeerId peer, const Identit
   has_unhandled_input_ = true;
   gateways_.push_back(peer);
   transport_.set_heartbeat_interval(peer, kClientHeartbeatInterval);
-  if (get_identity().role != Role::kViewer) air_follower_.add_gateway(now, peer);
+  if (get_identity().role != Role::kViewer) air_follower_.add_gateway(now, peer, host_.gateway_addresses.size());
   if (identity.role == Role::kEdge) edge_selector_.add_edge(peer, transport_.get_path_status(peer).round_trip_time);
   on_gateway_connected(now, peer, identity.index);
 }

@@ -35,7 +35,9 @@ TEST(AirRules, AnOffNeedsEveryGatewayAndSourceAndAnOnNeedsEither) {
   const std::vector<Row> rows = {
       {{false, {}, {}, 2}, kNotStored, kNotStored},
       {{true, {}, {}, 2}, kConfirmed, kConfirmed},
-      {{true, {}, {}, 0}, kNoSource, kConfirmed},
+      {{true, {}, {}, 0}, kConfirmed, kConfirmed},
+      {{true, {}, {}, 0, true}, kNoSource, kConfirmed},
+      {{true, {}, {}, 1, true}, kConfirmed, kConfirmed},
       {{true, {}, {"camera-1"}, 0}, kSourcesMissing, kConfirmed},
       {{true, {}, {"camera-1"}, 1}, kSourcesMissing, kConfirmed},
       {{true, {1}, {}, 2}, kGatewaysMissing, kConfirmed},

@@ -10,20 +10,23 @@
 
 namespace viewcast::gateway_test {
 
-// Dials both gateways of site 0.
-inline ClientHost make_client_host(Node& node, Duration start_time, uint64_t seed) {
+// Dials the first gateway_count gateways of site 0.
+inline ClientHost make_client_host(Node& node, Duration start_time, uint64_t seed, size_t gateway_count = 2) {
   node.true_time = start_time;
   return {.get_time = [&node] { return node.get_time(); },
           .sink = &node,
           .security = node.security.get(),
-          .gateway_addresses = {make_address(0, 0), make_address(0, 1)},
+          .gateway_addresses = make_config(0, 0, gateway_count).site_gateways,
           .seed = seed};
 }
 
 struct CameraNode final : Node {
   CameraNode(const SocketAddress& node_address, uint16_t camera_index, Duration start_time, uint64_t seed)
+      : CameraNode(node_address, camera_index, start_time, 2, seed) {}
+  CameraNode(const SocketAddress& node_address, uint16_t camera_index, Duration start_time, size_t gateway_count,
+             uint64_t seed)
       : Node(node_address, {Role::kCamera, make_site_name(0), camera_index}, seed * 7919ms),
-        publisher(make_client_host(*this, start_time, seed), {}) {}
+        publisher(make_client_host(*this, start_time, seed, gateway_count), {}) {}
 
   Endpoint& get_endpoint() override { return publisher; }
   void publish_frame() {

@@ -126,8 +126,9 @@ TEST_P(AirSwitchTest, AnOffNamesACameraThatHasNotAcknowledgedItAndStillHidesIt) 
   cut_camera(1);
   for (const Duration outage : {0s, 15s}) {
     run_for(outage);
-    EXPECT_EQ(run_command(0, true), AirOutcome::kSourcesMissing);
-    EXPECT_THAT(confirmation_.unconfirmed_sources, ElementsAre("camera-1"));
+    // Without starts_off_air, the gateways' disks hold the `off`, so it does not depend on the camera.
+    EXPECT_EQ(run_command(0, true), GetParam() ? AirOutcome::kSourcesMissing : AirOutcome::kConfirmed);
+    EXPECT_EQ(confirmation_.unconfirmed_sources, std::vector<std::string>(GetParam() ? 1 : 0, "camera-1"));
     confirm_command(0, true, 0);
   }
   for (const uint16_t index : {0, 1}) restart_gateway(index);
@@ -146,7 +147,8 @@ TEST_P(AirSwitchTest, AnOffNamesATrackThatVanishedButNotOneThatClosed) {
   for (const Duration outage : {0s, 15s}) {
     run_for(outage);
     run_command(0, true);
-    EXPECT_THAT(confirmation_.unconfirmed_sources, ElementsAre("track-audio"));
+    EXPECT_EQ(confirmation_.unconfirmed_sources, std::vector<std::string>(GetParam() ? 1 : 0, "track-audio"));
+    EXPECT_EQ(confirmation_.unconfirmed_sources.size() + confirmation_.silent_source_count, 1);
   }
 }
 

@@ -253,6 +253,16 @@ TEST(SpaceStatus, SoundAloneOffTheAirIsANotice) {
   EXPECT_EQ(std::ranges::count(monitor.list_problems(), "the sound is off the air", &Problem::description), 1);
 }
 
+TEST(SpaceStatus, RefusingOutsideViewersIsAProblemUnlessTheSiteIsOffTheAir) {
+  for (const bool is_off_air : {false, true}) {
+    SpaceStatus status = make_watched_status(is_off_air);
+    status.gateway.refuses_outside_viewers = true;
+    SpaceMonitor monitor;
+    monitor.record_status(status);
+    EXPECT_EQ(std::ranges::count(monitor.list_problems(), "outside_viewers_refused", &Problem::kind), !is_off_air);
+  }
+}
+
 TEST(SpaceStatus, ASiteThatStartedOffTheAirIsToldWhy) {
   SpaceStatus status = make_watched_status(true);
   status.gateway.is_off_air_since_start = true;

@@ -1,7 +1,7 @@
 """A gateway loses its paths to its sibling and the other site, and is replaced at a new address while it still runs.
-After `air off`, its process crashes and restarts. A camera and a guest know only the old address.
+After a confirmed `air off`, its process crashes and restarts. A camera and a guest know only the old address.
 
-Expected: `air off` fails, or the guest gets no frame. The control omits the restart.
+Expected: the guest still gets no frame. The control omits the restart.
 """
 
 import time
@@ -28,13 +28,13 @@ def check_leak():
     Path("a-2.toml").write_text(text.replace(".1.1:", ".1.3:").replace('"a-0', '"a-2').replace(":8010", ":8012"))
     start_process([VIEWCAST, "gateway", "a-2.toml"], "a-2.log")
     time.sleep(12)
-    exit_code = run_viewcast("air", "off", "http://127.0.0.1:8011", check=False).returncode
+    run_viewcast("air", "off", "http://127.0.0.1:8011")
     if not IS_CONTROL:
         space.stop_process("a-0")
         space.start_gateway("a", 0)
     time.sleep(20)
     frame_count = log.count_frames("a/0", 5)
-    return exit_code != 0 or frame_count == 0, "a failed command, or no frame", f"{exit_code} and {frame_count} frames"
+    return frame_count == 0, "no frame", frame_count
 
 
 run_case(check_leak)

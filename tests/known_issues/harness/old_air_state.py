@@ -21,7 +21,7 @@ def check_old_air_state(save_file, restore_file):
     run_viewcast("air", "on", URL)
     path = wait_for_precondition(lambda: next(Path().rglob("*.air"), None), "a state file")
     save_file(path, "backup")
-    run_viewcast("air", "off", URL, "--absent", "all")
+    run_viewcast("air", "off", URL)
     gateway.terminate()
     gateway.wait()
     if not IS_CONTROL:

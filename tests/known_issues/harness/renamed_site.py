@@ -20,7 +20,7 @@ def run_air_command(site, command):
     )
     gateway = start_process([VIEWCAST, "gateway", "gateway.toml"], "gateway.log")
     wait_for_precondition(lambda: run_viewcast("air", "show", URL, check=False).returncode == 0, "a listener")
-    output = run_viewcast("air", command, URL, *([] if command == "show" else ["--absent", "all"])).stdout.strip()
+    output = run_viewcast("air", command, URL).stdout.strip()
     gateway.terminate()
     gateway.wait()
     return output
