@@ -21,6 +21,10 @@ from viewcast_tools.local_site import LoggedProcess, wait_until
 SITES = ("nyc", "lon")
 HOSTS = [f"{site}-gateway-{index}" for site in SITES for index in (0, 1)]
 # Without a time source, a gateway sends nothing to this machine's chronyd.
+AIR_ON_STEP = """for site in $sites; do
+  ssh "$site-gateway-0" 'timeout 60 sh -c "until viewcast air on http://127.0.0.1:7480; do sleep 1; done"'
+done
+"""
 TEST_TABLES = f'[time]\nsource = "none"\n[space]\ndeadline_ms = {DEADLINE_MS}\n'
 # After either guide: every gateway has been restarted, and a stream must flow again.
 STREAM_CHECK = """
@@ -111,7 +115,8 @@ def make_restore_script(addresses):
 
 
 def make_released_script(addresses):
-    """The guide of release 0.1.0, with only the rows of SITES in its list of studios."""
+    """The guide of release 0.1.0, with only the rows of SITES in its list of studios, and with the `air on`
+    that a site now needs after its start."""
 
     def replace_row(row):
         site = row[1]
@@ -122,6 +127,7 @@ def make_released_script(addresses):
 
     script = read_code_blocks("tests/compatibility/0.1.0/deployment.md", "sh")
     script = re.sub(r"^([a-z]{3})((?: +[-\d.]+){4})(?: +[\d.]+){4}\n", replace_row, script, flags=re.MULTILINE)
+    script = script.replace("get_gateway_options() {", AIR_ON_STEP + "get_gateway_options() {")
     return script.replace("[http]\n", f"{TEST_TABLES}[http]\n")
 
 

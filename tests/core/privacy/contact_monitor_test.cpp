@@ -25,6 +25,7 @@ class ContactTest : public testing::Test {
     config.peers = {{make_site_name(1), {make_address(1, 0)}}};
     config.site_gateways.at(index) = make_address(0, address_index.value_or(index));
     config.public_addresses = config.site_gateways;
+    config.layout.cameras.clear();
     GatewayNode& node = network_.start_gateway(0, config, address_index);
     node.gateway.set_expected_cameras(expected_cameras_);
     network_.run_for(6s);

@@ -56,4 +56,4 @@ def start_installed_gateway():
 
 def run_air_command(setting, token_path):
     options = ["--ca-file", "etc/gw.crt", "--token-file", token_path]
-    return run_viewcast("air", setting, "https://127.0.0.1:7480", *options, check=False).returncode
+    return run_viewcast("air", setting, "https://127.0.0.1:7480", *options, "--absent", "all", check=False).returncode
