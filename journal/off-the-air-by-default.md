@@ -53,3 +53,8 @@ withholds only the others from outside viewers. The rule has no stored state, so
   refused guests after two ordinary crashes.
 - Not built: refusing every `air off` after a site's only gateway has been replaced. It would cover publishers that the
   replacement has never known, but the usual cause is a dead machine, and no evidence would ever end the refusal.
+- After `air on`, the first frame's inter-coded upper layer depended on a hidden picture, so every remote recording had one
+  incomplete frame and failed. Requesting the key frame at the `on` made it two: the key frame came before the other site
+  had subscribed again, and the limiter delayed the next. Keeping the whole frame private until the key frame leaves no gap at
+  a one-way delay of 40 ms. At 170 ms, 3 frames are still lost and 2 are incomplete, because the subscription takes three
+  one-way delays. Only subscriptions that outlast the off period would avoid that, and they would reserve bandwidth for it.

@@ -20,11 +20,11 @@ from viewcast_tools.local_site import LoggedProcess, wait_until
 
 SITES = ("nyc", "lon")
 HOSTS = [f"{site}-gateway-{index}" for site in SITES for index in (0, 1)]
-# Without a time source, a gateway sends nothing to this machine's chronyd.
 AIR_ON_STEP = """for site in $sites; do
   ssh "$site-gateway-0" 'timeout 60 sh -c "until viewcast air on http://127.0.0.1:7480; do sleep 1; done"'
 done
 """
+# Without a time source, a gateway sends nothing to this machine's chronyd.
 TEST_TABLES = f'[time]\nsource = "none"\n[space]\ndeadline_ms = {DEADLINE_MS}\n'
 # After either guide: every gateway has been restarted, and a stream must flow again.
 STREAM_CHECK = """

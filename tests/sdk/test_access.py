@@ -166,7 +166,9 @@ class AccessTest(unittest.TestCase):
         )
         connection = self.open_viewer_socket(token)
         url, options = f"https://127.0.0.1:{self.port}", ("--token-file", self.key_directory / "token_file")
-        self.site.run_command("air", "off", url, *options, "--ca-file", self.key_directory / "tls_certificate")
+        self.site.run_command(
+            "air", "off", url, *options, "--absent", "all", "--ca-file", self.key_directory / "tls_certificate"
+        )
         camera = self.enterContext(viewcast.Publisher([self.site.address], self.site.get_credential("camera-0")))
         viewer = self.enterContext(viewcast.Viewer([self.site.address], path))
         viewer.set_ranking(["studio/0"])

@@ -154,8 +154,9 @@ bool AirSwitch::needs_acknowledgement(SourceState state, bool is_off_air) const 
   // The source may have restarted at a process that this gateway cannot reach.
   if (!contact_.replaced_indexes.empty() || (contact_.is_alone && contact_.knows_other_site)) return true;
   if (state == SourceState::kClosed) return false;
-  // A source may need to pass an `on` to a sibling, and only another gateway can tell that this one is not replaced.
-  if (!is_off_air || contact_.is_alone) return true;
+  if (!is_off_air) return true;  // It may need to pass the `on` to a sibling.
+  // No peer could report a replacement, so the evidence is that the source has used this gateway and has not left it.
+  if (contact_.is_alone) return state != SourceState::kStored;
   // With starts_off_air, an `off` must hold without any disk, so no running process may keep the `on`.
   return state == SourceState::kOpen && context_.config.starts_off_air;
 }
@@ -184,13 +185,13 @@ std::map<std::string, AirSwitch::SourceState> AirSwitch::list_sources(std::optio
   for (const auto& [name, source] : sources_) {
     if (!camera_index || source.camera_index == camera_index) states.emplace(name, source.state);
   }
-  const auto add_camera = [&](uint16_t index) { states.emplace(format_camera_source(index), SourceState::kUnseen); };
-  if (camera_index) {
-    add_camera(*camera_index);
-    return states;
-  }
-  for (const CameraLayout& camera : context_.config.layout.cameras) add_camera(camera.camera_index);
-  std::ranges::for_each(context_.expected_camera_indexes, add_camera);
+  const auto add_camera = [&](uint16_t index, SourceState state) {
+    if (!camera_index || index == camera_index) states.emplace(format_camera_source(index), state);
+  };
+  for (const uint16_t index : context_.expected_camera_indexes) add_camera(index, SourceState::kStored);
+  for (const CameraLayout& camera : context_.config.layout.cameras)
+    add_camera(camera.camera_index, SourceState::kConfigured);
+  if (camera_index) add_camera(*camera_index, SourceState::kConfigured);
   return states;
 }
 

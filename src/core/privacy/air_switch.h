@@ -66,12 +66,13 @@ class AirSwitch {
 
  private:
   enum class SourceState : uint8_t {
-    kUnseen,  // It is configured or stored, and has not connected to this process.
-    kOpen,    // It has connected, and may be running, with or without a session.
-    kClosed,  // It has reported ProcessPhase::kClosed.
+    kConfigured,  // It has never connected to this gateway.
+    kStored,      // It has connected only to an earlier process of this gateway.
+    kOpen,        // It has connected, and may be running, with or without a session.
+    kClosed,      // It has reported ProcessPhase::kClosed.
   };
   struct Source {
-    SourceState state = SourceState::kUnseen;
+    SourceState state = SourceState::kOpen;
     std::optional<uint16_t> camera_index;
     bool dials_every_gateway = true;
   };

@@ -17,6 +17,8 @@
 namespace viewcast {
 namespace {
 
+// An encoder that ignores key-frame requests delays its lower layers by this much after an `air on`.
+constexpr Duration kJointKeyframeTimeout = 250ms;
 constexpr Duration kConnectionTimeout = 1s;
 constexpr Duration kMaxPipelineDelay =
     10s;  // A camera that may be capturing but does not publish is offline after this.
@@ -122,6 +124,7 @@ void PublisherEndpoint::create_frames(TimePoint now, Duration capture_error, std
   }
   const ByteVector header = encode_frame_envelope(envelope_);
   const uint32_t frame_number = first_frame_number_ + static_cast<uint32_t>(envelope_.sequence);
+  std::vector<FramePointer> frames;
   for (uint8_t index = 0; index < envelope_.layer_count; ++index) {
     const viewcast_layer& layer = layers[index];
     const FrameInfo info{.track = make_track_id(stream_, index),
@@ -130,11 +133,13 @@ void PublisherEndpoint::create_frames(TimePoint now, Duration capture_error, std
                          .size = static_cast<uint32_t>(header.size() + layer.payload_size),
                          .is_keyframe = layer.is_keyframe,
                          .clock_error = capture_error};
-    const FramePointer frame =
-        get_transport().create_frame(info, header, {static_cast<const uint8_t*>(layer.payload), layer.payload_size});
+    frames.push_back(
+        get_transport().create_frame(info, header, {static_cast<const uint8_t*>(layer.payload), layer.payload_size}));
     advice_limiter_.record_frame(now, index, info.size);
     pictures_.record_frame(info, lookahead_, kInitialRetentionTime);
-    if (get_air_follower().is_informed()) apply_air_state(*frame);
+  }
+  if (get_air_follower().is_informed()) {
+    for (const FramePointer& frame : frames) apply_air_state(*frame);
   }
   layers_.record_sent_frame(frame_number, layers);
   if (state_.needs_receipt) unacknowledged_frames_.add_frame(frame_number, envelope_.layer_count);
@@ -276,7 +281,11 @@ void PublisherEndpoint::send_new_frames(TimePoint now, const GatewayState& activ
 void PublisherEndpoint::apply_air_state(Frame& frame) {
   const FrameInfo& info = frame.get_info();
   const AirFollower& air = get_air_follower();
-  if (!air.is_private(pictures_.find_oldest_picture_time(info))) return;
+  // Just after an `on`, the lower layers wait for the key frame of the top one, so that no frame leaves incomplete.
+  FrameInfo deciding_info = info;
+  if (air.is_private(info.capture_time - lookahead_ - kJointKeyframeTimeout))
+    deciding_info.track.layer = std::max<uint8_t>(info.track.layer, envelope_.layer_count - 1);
+  if (!air.is_private(pictures_.find_oldest_picture_time(deciding_info))) return;
   if (!info.is_private && info.track.layer == 0) ++envelope_.private_frame_count;
   frame.mark_private();
   // Only its decode chain keeps this layer private.

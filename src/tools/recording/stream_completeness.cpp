@@ -116,7 +116,8 @@ size_t StreamCompleteness::record_capture(const Capture& capture) {
   if (layer_count == 0) return 0;
   add_preceding_gaps(capture);
   const bool is_complete = layer_count == capture.envelope.layer_count;
-  if (capture.capture_time - interval.start_time > (is_complete ? Duration() : kJoinTimeout))
+  if (!interval.envelope) interval.join_delay = interval.off_air_duration;
+  if (capture.capture_time - interval.start_time > (is_complete ? Duration() : interval.join_delay + kJoinTimeout))
     interval.phase = Phase::kRecording;
   SourceReport& report = reports_.at(capture.stream);
   if (!is_complete && interval.phase == Phase::kRecording) {

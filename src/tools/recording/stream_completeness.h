@@ -54,6 +54,7 @@ class StreamCompleteness {
     std::optional<FrameEnvelope> envelope;  // Of the last recorded frame.
     TimePoint capture_time = start_time;    // Of that frame.
     size_t decodable_layer_count = 0;       // Of that frame, while joining.
+    Duration join_delay{};                  // The time off the air before the first frame.
     // What the gateway has reported since that frame.
     std::string cause;
     Duration off_air_duration{};

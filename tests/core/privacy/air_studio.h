@@ -22,22 +22,37 @@ inline ClientHost make_client_host(Node& node, Duration start_time, uint64_t see
 
 struct CameraNode final : Node {
   CameraNode(const SocketAddress& node_address, uint16_t camera_index, Duration start_time, uint64_t seed)
-      : CameraNode(node_address, camera_index, start_time, 2, seed) {}
+      : CameraNode(node_address, camera_index, start_time, 2, 1, seed) {}
   CameraNode(const SocketAddress& node_address, uint16_t camera_index, Duration start_time, size_t gateway_count,
-             uint64_t seed)
+             size_t layer_count, uint64_t seed)
       : Node(node_address, {Role::kCamera, make_site_name(0), camera_index}, seed * 7919ms),
-        publisher(make_client_host(*this, start_time, seed, gateway_count), {}) {}
+        publisher(make_client_host(*this, start_time, seed, gateway_count), make_options(layer_count)),
+        layers(layer_count) {}
+
+  static viewcast_publisher_options make_options(size_t layer_count) {
+    static constexpr std::array kUtilities{0.25, 1.0};
+    viewcast_publisher_options options{};
+    if (layer_count > 1) {
+      options.layer_utilities = kUtilities.data();
+      options.layer_count = layer_count;
+    }
+    return options;
+  }
 
   Endpoint& get_endpoint() override { return publisher; }
   void publish_frame() {
     const ByteVector payload(2000);
-    const viewcast_layer layer{
-        .payload = payload.data(), .payload_size = payload.size(), .is_keyframe = sends_keyframes};
-    publisher.publish_frame(publisher.get_api_time_us(), 0, 0, {&layer, 1});
+    std::ranges::fill(
+        layers, viewcast_layer{
+                    .payload = payload.data(), .payload_size = payload.size(), .is_keyframe = sends_upper_keyframes});
+    layers.front().is_keyframe = sends_keyframes;
+    publisher.publish_frame(publisher.get_api_time_us(), 0, 0, layers);
   }
 
   PublisherEndpoint publisher;
+  std::vector<viewcast_layer> layers;
   bool sends_keyframes = true;
+  bool sends_upper_keyframes = true;
 };
 
 // The parameter is site.starts_off_air.

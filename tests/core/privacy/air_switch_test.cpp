@@ -210,6 +210,22 @@ TEST_P(AirSwitchTest, AFrameThatDependsOnAHiddenPictureStaysInTheSite) {
   EXPECT_EQ(publish_frames()[0], kFrameCount);
 }
 
+TEST_P(AirSwitchTest, AfterAnOnALowerLayerWaitsBrieflyForTheKeyFrameOfAnUpperOne) {
+  CameraNode& camera =
+      *(cameras_[0] = &network_.add_node<CameraNode>(get_camera_address(0), 0, remote_viewer_->true_time, 2, 2));
+  publish_after_settling();
+  confirm_command(0, true);
+  std::array<std::vector<bool>, 2> marks;
+  gateways_[0]->gateway.set_frame_observer([&marks](TimePoint /*now*/, const FrameInfo& info) {
+    if (info.track.camera_index == 0) marks.at(info.track.layer).push_back(info.is_private);
+  });
+  camera.sends_upper_keyframes = false;
+  confirm_command(0, false);
+  publish_frames(6);
+  EXPECT_THAT(marks[0], ElementsAre(true, true, true, true, false, false));
+  EXPECT_EQ(marks[1], std::vector(6, true));
+}
+
 TEST_P(AirSwitchTest, ALookaheadDelaysAnOnButNotARestartedCamera) {
   confirm_command(0, true);
   cameras_[0]->publisher.set_lookahead(3'000'000);

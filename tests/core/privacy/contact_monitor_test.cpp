@@ -9,7 +9,7 @@ namespace {
 
 using testing::ElementsAre;
 
-// Site 0 dials site 1. Its camera 0 is configured, and runs only if a test starts it.
+// Site 0 dials site 1. Its camera 0 has connected before, and runs only if a test starts it.
 class ContactTest : public testing::Test {
  protected:
   ContactTest() {
@@ -22,7 +22,7 @@ class ContactTest : public testing::Test {
   // With address_index, the gateway replaces the one with `index` at another address.
   GatewayNode& start_gateway(uint16_t index, size_t gateway_count, std::optional<size_t> address_index = {}) {
     GatewayConfig config = make_config(0, index, gateway_count);
-    config.peers = {{make_site_name(1), {make_address(1, 0)}}};
+    config.peers = peers_;
     config.site_gateways.at(index) = make_address(0, address_index.value_or(index));
     config.public_addresses = config.site_gateways;
     config.layout.cameras.clear();
@@ -32,9 +32,10 @@ class ContactTest : public testing::Test {
     return node;
   }
 
-  AirOutcome run_off_command(GatewayNode& node, std::vector<GatewayNode*> siblings = {}) {
+  AirOutcome run_off_command(GatewayNode& node, std::vector<GatewayNode*> siblings = {},
+                             std::optional<uint16_t> camera_index = {}) {
     AirSwitch& air_switch = node.gateway.get_air_switch();
-    const AirReceipt receipt = air_switch.apply_command(node.get_time(), /*is_off_air=*/true, {});
+    const AirReceipt receipt = air_switch.apply_command(node.get_time(), /*is_off_air=*/true, camera_index);
     network_.run_for(100ms);
     siblings.push_back(&node);
     for (GatewayNode* gateway : siblings) {
@@ -48,7 +49,7 @@ class ContactTest : public testing::Test {
 
   // Starts the camera and a guest, which are cut off together with gateway 0.
   void start_clients(const GatewayNode& gateway, size_t dialed_gateway_count) {
-    camera_ = &network_.add_node<CameraNode>(kCameraAddress, 0, gateway.true_time, dialed_gateway_count);
+    camera_ = &network_.add_node<CameraNode>(kCameraAddress, 0, gateway.true_time, dialed_gateway_count, 1);
     Identity identity{Role::kViewer, make_site_name(0), 0, "guest"};
     identity.limits.site_names = {make_site_name(0)};
     guest_ = &network_.connect_peer(gateway, identity);
@@ -71,6 +72,7 @@ class ContactTest : public testing::Test {
   static inline const SocketAddress kCameraAddress = make_address(0, 10);
 
   GatewayNetwork network_;
+  std::vector<PeerSiteConfig> peers_{{make_site_name(1), {make_address(1, 0)}}};
   std::set<SocketAddress> cut_addresses_;
   std::vector<uint16_t> expected_cameras_{0};
   CameraNode* camera_ = nullptr;
@@ -126,6 +128,13 @@ TEST_F(ContactTest, AnOffNeedsEveryCameraWithoutContact) {
   EXPECT_EQ(run_off_command(gateway), AirOutcome::kSourcesMissing);
   gateway.gateway.set_expected_cameras({});
   EXPECT_EQ(run_off_command(gateway), AirOutcome::kNoSource);
+}
+
+TEST_F(ContactTest, ASiteWithoutPeersNeedsOnlyACameraThatHasNeverConnected) {
+  peers_.clear();
+  GatewayNode& gateway = start_gateway(0, 1);
+  EXPECT_EQ(run_off_command(gateway), AirOutcome::kConfirmed);
+  EXPECT_EQ(run_off_command(gateway, {}, 1), AirOutcome::kSourcesMissing);
 }
 
 TEST_F(ContactTest, AReplacementNeedsEveryCameraIfThePreviousProcessMayRun) {

@@ -207,6 +207,12 @@ TEST_F(StreamCompletenessTest, AStartOffTheAirIsWithheld) {
   EXPECT_THAT(verdict.failures, IsEmpty());
 }
 
+TEST_F(StreamCompletenessTest, AStartOffTheAirPostponesTheJoinOfUpperLayers) {
+  refuse_stream(0, 50, {.text = "off the air", .cause = RefusalCause::kOffAir});
+  for (int tick = 51; tick <= 100; ++tick) completeness.record_capture(make_capture(tick, 1));
+  EXPECT_THAT(finish_recording().failures, ElementsAre(HasSubstr("frames 1081 to 1100")));
+}
+
 TEST_F(StreamCompletenessTest, AShortTakeNeedsAFrameOfEachStream) {
   require_streams(20, {});
   record_ticks(21, 21);
