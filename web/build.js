@@ -28,6 +28,7 @@ await build({
   ...common,
   entryPoints: [
     "pages/viewer/viewer.ts",
+    "pages/viewer/loader.ts",
     "pages/viewer/*_worker.ts",
     "pages/dashboard/dashboard.ts",
     "pages/*.html",
@@ -48,7 +49,7 @@ await build({
 });
 await build({
   ...common,
-  entryPoints: ["tests/*_test.ts", "bench/*.ts"],
+  entryPoints: ["tests/*_test.ts", "bench/*_bench.ts"],
   outdir: outputDirectory,
   outExtension: { ".js": ".cjs" },
   format: "cjs",

@@ -8,6 +8,15 @@ export function loadToken(): string | undefined {
   return sessionStorage.getItem("token") ?? undefined;
 }
 
+/** Lets a wall display's saved address work in a new tab, and after a restart. Other pages never read this copy. */
+export function keepTokenOnDevice(): void {
+  const key = `wall-token ${location.pathname}`;
+  const token = loadToken() ?? localStorage.getItem(key);
+  if (token === null) return;
+  localStorage.setItem(key, token);
+  sessionStorage.setItem("token", token);
+}
+
 export function isGuestToken(token: string | undefined): boolean {
   return token?.startsWith("guest.") ?? false;
 }

@@ -1,55 +1,30 @@
-// The viewer page with mock workers, so that a test decides exactly what the page learns and when.
+// What the viewer page says and requests, with mock workers.
 import assert from "node:assert/strict";
-import { dirname } from "node:path";
-import { after, afterEach, before, beforeEach, describe, test } from "node:test";
-import type { Browser, Page } from "playwright-core";
-import type { Frame, Position, RefusalCause, RefusalDetail, SiteLayout, TrackInfo, ViewerEvent } from "viewcast";
+import { describe, test } from "node:test";
+import type { SiteLayout, TrackInfo } from "viewcast";
 import { MARGIN_SAMPLES, PlayoutSchedule } from "../pages/viewer/playout_schedule.js";
-import type { WorkerReport, WorkerRequest } from "../pages/viewer/viewer_worker.js";
-import { EXECUTABLE, launchBrowser, openPage } from "./harness.js";
+import { ShownImages } from "../pages/viewer/shown_images.js";
+import type { SurfaceImage } from "../pages/viewer/surface_image.js";
+import { ViewState } from "../pages/viewer/view_state.js";
+import {
+  finishDecode,
+  getRequest,
+  loadPage,
+  LONDON,
+  makeDetail,
+  makeSite,
+  page,
+  sendEvent,
+  setStatus,
+  showFrame,
+  useMockPage,
+  waitForRendering,
+  WHITE_SQUARE,
+  type Mocks,
+} from "./mock_viewer_page.js";
 
-interface MockWorker {
-  /** The last value of each field of its requests. */
-  received: Record<string, unknown>;
-  onmessage?(event: { data: unknown }): void;
-}
-declare const mocks: { viewer: MockWorker; decode: MockWorker; status?: WorkerReport };
+declare const mocks: Mocks;
 
-// Runs in the page. Automation counts as a user's gesture, so the mock AudioContext imitates the autoplay policy.
-function installMocks(): void {
-  Object.assign(globalThis, {
-    mocks: {},
-    Worker: class implements MockWorker {
-      received = {};
-      constructor(url: string) {
-        mocks[url.startsWith("viewer") ? "viewer" : "decode"] = this;
-      }
-      postMessage(request: WorkerRequest) {
-        Object.assign(this.received, request);
-      }
-    },
-    AudioContext: class {
-      state = "suspended";
-      onstatechange?: () => void;
-      resume() {
-        this.state = "running";
-        this.onstatechange?.();
-      }
-    },
-  });
-  setInterval(() => mocks.status && mocks.viewer.onmessage?.({ data: mocks.status }), 100);
-}
-
-function makeSite(name: string, stage: Position): SiteLayout {
-  const optics = { orientation: [0, 0, 0, 1], horizontalFovRadians: 1, verticalFovRadians: 1 } as const;
-  return { name, stage, stageYawRadians: 0, dancerPositions: [], cameras: [{ stream: `${name}/0`, position: stage, ...optics }] };
-}
-
-function makeDetail(cause: RefusalCause, text: string): RefusalDetail {
-  return { cause, text, site: "lon", peerSite: "", delayMs: 0, delayLimitMs: 0, capacityMbps: 0, lossPercent: 0 };
-}
-
-const LONDON = makeSite("lon", [0, 0, -6]);
 const SITES = [
   LONDON,
   ...["nyc", "ber", "sao", "tok", "syd", "jnb", "del"].map((name, index) => makeSite(name, [9 + 6 * index, 0, -6])),
@@ -57,71 +32,7 @@ const SITES = [
 const MUSIC: TrackInfo = { track: "lon/music", format: "opus", state: "available", routeDelayMs: 40 };
 
 void describe("the viewer page with mock workers", () => {
-  let browser: Browser;
-  let page: Page;
-
-  async function loadPage(query: string): Promise<void> {
-    await page.goto(`http://gateway.invalid/index.html${query}`);
-  }
-
-  async function setStatus(sites: SiteLayout[], tracks: TrackInfo[] = []): Promise<void> {
-    const status = { siteName: "nyc", deadlineMs: 300, gateways: [{ index: 0, url: "", isActive: true }] };
-    await page.evaluate((report) => (mocks.status = report), { sites, tracks, status } as WorkerReport);
-    await page.locator("#sites button").nth(sites.length).waitFor({ state: "attached" });
-  }
-
-  function sendEvent(event: ViewerEvent): Promise<void> {
-    return page.evaluate((data) => mocks.viewer.onmessage?.({ data }), {
-      event,
-      pollTimeMs: 0,
-      payloadSize: 0,
-    } as object);
-  }
-
-  async function showFrame(missingLayer?: RefusalDetail): Promise<void> {
-    await sendEvent({ type: "view_sent", viewId: 1, ranking: ["lon/0"] });
-    await sendEvent({ type: "stream_status", stream: "lon/0", state: "granted" });
-    const frame = { stream: "lon/0", captureTimeMs: 0, layers: [{}], publishedLayerCount: 3, missingLayer } as Frame;
-    const timing = { isDeadlineVerified: true, isWindowVerified: false, worstCaseSpreadMs: 40 };
-    await sendEvent({ type: "instant", viewId: 1, frames: [frame], timing });
-    await finishDecode();
-  }
-
-  function finishDecode(stream = "lon/0"): Promise<void> {
-    return page.evaluate((name) => {
-      const cloud = { positions: new Float32Array(3), colors: new Uint8Array(3), pointSpacing: 0.01 };
-      mocks.decode.onmessage?.({ data: { clouds: new Map([[name, cloud]]), errors: new Map() } });
-    }, stream);
-  }
-
-  function getRequest(field: string): Promise<string> {
-    return page.evaluate((name) => JSON.stringify(mocks.viewer.received[name]), field);
-  }
-
-  // Returns once the page has rendered and has sent its viewpoint again.
-  async function waitForRendering(): Promise<void> {
-    await page.evaluate(() => document.getElementById("scene")?.removeAttribute("aria-label"));
-    await page.locator("#scene[aria-label]").waitFor();
-    await page.evaluate(() => delete mocks.viewer.received.viewpoint);
-    await page.waitForFunction(() => mocks.viewer.received.viewpoint);
-  }
-
-  before(async () => {
-    browser = await launchBrowser();
-  });
-  after(() => browser.close());
-
-  // Every request is answered here, so none reaches a socket.
-  beforeEach(async () => {
-    page = await openPage(browser);
-    await page.addInitScript(installMocks);
-    await page.route("**/*", (route, request) => {
-      const path = new URL(request.url()).pathname;
-      if (path === "/api/viewer") return route.fulfill({ status: 401, body: "the guest link has expired\n" });
-      return route.fulfill({ path: `${dirname(EXECUTABLE)}/web/assets${path}` });
-    });
-  });
-  afterEach(() => page.close());
+  useMockPage();
 
   void test("a second guest link in the same tab does not keep the studio of the first", async () => {
     await loadPage("#token=guest.0123");
@@ -188,7 +99,7 @@ void describe("the viewer page with mock workers", () => {
     await showFrame();
     const detail = makeDetail("between_captures", "the camera at lon captures only every 200 ms");
     await sendEvent({ type: "stream_status", stream: "lon/0", state: "refused", reason: "unsynchronized", detail });
-    await page.evaluate(() => mocks.decode.onmessage?.({ data: { clouds: new Map(), errors: new Map() } }));
+    await finishDecode({});
     await waitForRendering();
     assert.equal(await page.getByLabel("Stages in view: lon", { exact: true }).count(), 1);
   });
@@ -199,7 +110,7 @@ void describe("the viewer page with mock workers", () => {
     await showFrame();
     const detail = makeDetail("frame_missing", "the next instant has no frame of the camera at lon");
     await sendEvent({ type: "stream_status", stream: "lon/0", state: "refused", reason: "unreachable", detail });
-    await page.evaluate(() => mocks.decode.onmessage?.({ data: { clouds: new Map(), errors: new Map() } }));
+    await finishDecode({});
     await waitForRendering();
     assert.equal(await page.getByLabel("Stages in view: lon", { exact: true }).count(), 1);
     assert.equal(await page.getByText("cannot be shown").count(), 0);
@@ -213,7 +124,7 @@ void describe("the viewer page with mock workers", () => {
     await sendEvent({ type: "view_sent", viewId: 2, ranking: ["nyc/0", "lon/0"] });
     const detail = makeDetail("between_captures", "the camera at nyc captures only every 100 ms");
     await sendEvent({ type: "stream_status", stream: "nyc/0", state: "refused", reason: "unsynchronized", detail });
-    await finishDecode("nyc/0");
+    await finishDecode({ "nyc/0": WHITE_SQUARE });
     await waitForRendering();
     assert.equal(await page.getByLabel(/^Stages in view: .*lon/).count(), 1);
   });
@@ -263,23 +174,60 @@ void describe("the viewer page with mock workers", () => {
     await page.getByText("No access: 48 browser sessions are open").waitFor();
   });
 
-  void test("a point below the floor has no reflection above it", async () => {
-    await loadPage("?panels=none&view=0,9,1,0,9,0");
-    const renderPoint = async (height: number) => {
-      await page.evaluate((y) => {
-        const cloud = { positions: Float32Array.of(0, y, 0), colors: Uint8Array.of(255, 0, 0), pointSpacing: 0.05 };
-        mocks.decode.onmessage?.({ data: { clouds: new Map([["lon/0", cloud]]), errors: new Map() } });
-      }, height);
+  void test("the notice of a problem that has returned outlasts its pauses, and Details counts no instants", async () => {
+    await loadPage("?stage=lon&panels=details");
+    await setStatus(SITES);
+    const detail = makeDetail("last_hop_full", "the network is full");
+    const refuseStream = () =>
+      sendEvent({ type: "stream_status", stream: "lon/0", state: "refused", reason: "bandwidth", detail });
+    for (const expectedCount of [0, 1]) {
+      await showFrame();
+      await refuseStream();
+      await page.getByText("lon cannot be shown").waitFor();
+      assert.match(await page.locator("#statistics").innerText(), /^0\s+instants/);
+      await showFrame();
+      await page.locator("#ranking .granted").waitFor();
+      assert.equal(await page.getByText("lon cannot be shown").count(), expectedCount);
+    }
+  });
+
+  void test("the keys move the viewpoint after a click on the slider", async () => {
+    await loadPage("?view=0,2,10,0,1,-4&panels=details");
+    await page.getByRole("slider").click();
+    await page.keyboard.press("d");
+    await page.waitForURL(/view=0.25,2,10/);
+  });
+
+  void test("a wall display's address works in a new tab, and another page says what it lacks", async () => {
+    const loadNewTab = async (query: string) => {
+      await page.evaluate(() => sessionStorage.clear());
+      await loadPage(query);
       await waitForRendering();
-      const { width, height: pageHeight } = await page.evaluate(() => ({ width: innerWidth, height: innerHeight }));
-      return page.screenshot({
-        clip: { x: width / 2 - 2, y: pageHeight / 2 - 2, width: 4, height: 4 },
-        style: "#notice { display: none }",
-      });
+      return (JSON.parse(await getRequest("options")) as { token?: string }).token;
     };
-    const background = await renderPoint(50);
-    assert.notDeepEqual(await renderPoint(9), background);
-    assert.deepEqual(await renderPoint(-9), background);
+    await loadPage("?panels=none#token=secret");
+    await waitForRendering();
+    assert.equal(await loadNewTab("?panels=none&stage=lon"), "secret");
+    assert.equal(await loadNewTab("?stage=lon"), undefined);
+    await page.getByText('open the whole link, which ends in "#token="').waitFor();
+  });
+
+  void test("a guest is warned before her link expires, in local time", async () => {
+    const expiry = new Date(Date.now() + 300_000);
+    const time = `${expiry.toISOString().replace(/\D/g, "").slice(2, 14)}Z`;
+    await loadPage(`#token=guest.${Buffer.from(`${"k".repeat(32)}${time}..${time}`).toString("base64url")}`);
+    const localTime = await page.evaluate((timeMs) => new Date(timeMs).toLocaleTimeString(), expiry.getTime());
+    await page.getByText(`${localTime}. Ask the studio for a new one.`).waitFor();
+    await setStatus(SITES);
+    await page.getByText(`This link expires at ${localTime}.`).waitFor();
+  });
+
+  void test("a script that fails to load is named, and loaded again", async () => {
+    await page.route("**/viewer.js", (route) => route.fulfill({ status: 429 }));
+    await loadPage("");
+    await page.getByText("The viewer cannot be loaded. The server answers with status 429.").waitFor();
+    await page.unroute("**/viewer.js");
+    await page.getByText("Drag to orbit, scroll").waitFor();
   });
 
   void test("an unknown stage and a stream count out of range are named as such", async () => {
@@ -294,7 +242,7 @@ void describe("the viewer page with mock workers", () => {
     await setStatus(SITES);
     await showFrame();
     await page.evaluate(() =>
-      mocks.decode.onmessage?.({ data: { clouds: new Map(), errors: new Map([["lon/0", "bad payload"]]) } }),
+      mocks.decode.onmessage?.({ data: { images: new Map(), errors: new Map([["lon/0", "bad payload"]]) } }),
     );
     await page.getByText("Camera lon/0 cannot be shown").waitFor();
     await sendEvent({
@@ -343,4 +291,19 @@ void test("audio latency returns to its margin within 3 s of a 250 ms stall", ()
   });
   assert.ok((latencies[201] ?? 0) > 5 * MARGIN_SAMPLES);
   assert.ok(latencies.slice(525).every((latency) => Math.abs(latency - MARGIN_SAMPLES) <= messageSize));
+});
+
+void test("a studio that drops out of some instants keeps its images for a second, but never beside newer ones", () => {
+  const [view, shown] = [new ViewState(), new ShownImages()];
+  view.applyEvent({ type: "view_sent", viewId: 1, ranking: ["nyc/0", "lon/0", "lon/1"] }, 0, 0);
+  view.applyEvent({ type: "stream_status", stream: "lon/0", state: "refused", reason: "bandwidth" }, 0, 0);
+  const showInstant = (timeMs: number, stream: string) => {
+    shown.addInstant(new Map([[stream, {} as SurfaceImage]]), view, timeMs);
+    shown.removeExpired(view, timeMs);
+    return [...shown.getImages().keys()].sort();
+  };
+  showInstant(0, "lon/0");
+  assert.deepEqual(showInstant(900, "nyc/0"), ["lon/0", "nyc/0"]);
+  assert.deepEqual(showInstant(950, "lon/1"), ["lon/1", "nyc/0"]);
+  assert.deepEqual(showInstant(1950, "nyc/0"), ["nyc/0"]);
 });

@@ -1,20 +1,11 @@
 // The viewer page as dancers and technicians use it. Each test waits for a condition, and the long deadline keeps a slow
 // machine from losing frames.
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
 import { after, before, describe, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
-import {
-  IS_FIREFOX,
-  launchBrowser,
-  makeScenario,
-  openPage,
-  SOURCE_DIRECTORY,
-  TestbedRun,
-  waitUntil,
-} from "./harness.js";
+import { IS_FIREFOX, launchBrowser, makeScenario, openPage, TestbedRun, waitUntil } from "./harness.js";
+import { emulateHeadset } from "./emulated_headset.js";
 
-declare const IWER: typeof import("iwer");
 declare const headset: import("iwer").XRDevice;
 
 function waitForDancer(page: Page, siteName: string): Promise<void> {
@@ -152,6 +143,17 @@ void describe("the viewer page", () => {
       await waitForDancer(page, "away");
     }));
 
+  void test("a studio that is hidden is not requested, until it is shown again", () =>
+    visitPage("?view=0,1.6,0,0,1,-4&panels=details", async (page) => {
+      await waitForDancer(page, "away");
+      await page.getByRole("checkbox", { name: "away" }).uncheck();
+      await waitForDancer(page, "none");
+      await page.waitForURL(/hide=away/);
+      await waitUntil("no stream is requested", async () => (await countRequestedStreams()) === 0);
+      await page.getByRole("checkbox", { name: "away" }).check();
+      await waitForDancer(page, "away");
+    }));
+
   void test("in VR the streams follow the head, even if every rendering blocks the page for 100 ms", () =>
     visitPage(
       "?view=0,1.6,0,0,1,-4",
@@ -175,14 +177,7 @@ void describe("the viewer page", () => {
         await page.evaluate(() => headset.activeSession?.end());
         await waitForDancer(page, "away");
       },
-      async (page) => {
-        const library = readFileSync(`${SOURCE_DIRECTORY}/web/node_modules/iwer/build/iwer.min.js`, "utf8");
-        const installHeadset = () => {
-          Object.assign(globalThis, { headset: new IWER.XRDevice(IWER.metaQuest3, { stereoEnabled: true }) });
-          headset.installRuntime({ forceInstall: true });
-        };
-        await page.addInitScript(`${library}\n;(${installHeadset.toString()})()`);
-      },
+      emulateHeadset,
     ));
 
   void test("it connects after its first attempt has timed out", () =>
@@ -193,6 +188,7 @@ void describe("the viewer page", () => {
       try {
         await page.reload();
         await page.getByText(/Still trying.*No gateway answered/).waitFor();
+        assert.doesNotMatch(await page.getByRole("status").innerText(), /token/);
       } finally {
         for (const gateway of ["home-0", "home-1"]) run.signalGateway(gateway, "SIGCONT");
       }

@@ -4,6 +4,10 @@ export function getParameter(name: string): string | undefined {
   return new URLSearchParams(location.search).get(name) ?? undefined;
 }
 
+export function listParameter(name: string): string[] {
+  return getParameter(name)?.split(",") ?? [];
+}
+
 /** An undefined value removes its parameter. */
 export function formatAddress(changes: Record<string, string | undefined>): string {
   const url = new URL(location.href);

@@ -1,22 +1,24 @@
 // The page's side of its two workers. It replaces them after a failure, and remembers the site's gateways, so that a
 // page loaded from the cache reaches a sibling of the gateway that is down.
 import type { ViewerOptions, ViewerStatus } from "viewcast";
-import { loadToken, makeAuthorizationHeaders, readGuestExpiry } from "../token.js";
+import { loadToken } from "../token.js";
+import { ACCESS_CHECK_INTERVAL_MS, checkAccess, type Access } from "./access.js";
 import { getParameter } from "./address.js";
 import type { DecodedInstant, DecoderRequest } from "./decode_worker.js";
 import type { WorkerReport, WorkerRequest } from "./viewer_worker.js";
 
 const RESTART_DELAY_MS = 2000;
-const TOKEN_CHECK_INTERVAL_MS = 2000;
-const GATEWAYS_KEY = "viewer-gateways";
+// A proxy may serve several studios under path prefixes of one origin.
+const GATEWAY_URL = new URL(".", location.href);
+const GATEWAYS_KEY = `viewer-gateways${GATEWAY_URL.pathname.slice(0, -1)}`;
 
 export interface ConnectionListener {
   onReport(report: WorkerReport): void;
   onInstant(instant: DecodedInstant): void;
   /** The next viewer numbers its views anew. */
   onFailure(): void;
-  /** Called regularly. `rejection` says why the gateway does not accept the token. */
-  onTokenCheck(rejection: string | undefined): void;
+  /** Called regularly. */
+  onAccessCheck(access: Access): void;
 }
 
 /** By gateway index. */
@@ -33,7 +35,7 @@ function saveGatewayUrls({ gateways }: ViewerStatus): void {
 
 function getViewerOptions(): Omit<ViewerOptions, "onEvent"> {
   return {
-    urls: [location.origin, ...Object.values(loadGatewayUrls())],
+    urls: [GATEWAY_URL.href, ...Object.values(loadGatewayUrls())],
     token: loadToken(),
     ranker: getParameter("ranker"),
     syncScope: getParameter("sync_scope") as ViewerOptions["syncScope"],
@@ -42,38 +44,31 @@ function getViewerOptions(): Omit<ViewerOptions, "onEvent"> {
   };
 }
 
-// A failed WebSocket does not give the status of its handshake.
-async function fetchTokenRejection(): Promise<string | undefined> {
-  const response = await fetch("api/viewer", {
-    headers: makeAuthorizationHeaders(loadToken()),
-    signal: AbortSignal.timeout(TOKEN_CHECK_INTERVAL_MS),
-  });
-  return [401, 503].includes(response.status) ? `No access: ${(await response.text()).trim()}` : undefined;
-}
-
-// For when the gateway does not answer. Only then does this device's clock decide.
-function describeExpiredToken(): string | undefined {
-  const expiry = readGuestExpiry(loadToken());
-  return expiry && expiry < new Date() ? `No access: this link expired at ${expiry.toLocaleString()}` : undefined;
-}
-
 export class Connection {
   #isConnected = false;
+  #hasOfflineCopy = false;
   #viewerWorker!: Worker;
   #decodeWorker!: Worker;
   #restartTimer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(private readonly listener: ConnectionListener) {
     this.#startWorkers();
-    setInterval(() => void this.#checkToken(), TOKEN_CHECK_INTERVAL_MS);
+    setInterval(() => void this.#checkAccess(), ACCESS_CHECK_INTERVAL_MS);
   }
 
   sendRequest(request: WorkerRequest, transfer: Transferable[] = []): void {
     this.#viewerWorker.postMessage(request, transfer);
   }
 
-  async #checkToken(): Promise<void> {
-    this.listener.onTokenCheck(this.#isConnected ? undefined : await fetchTokenRejection().catch(describeExpiredToken));
+  async #checkAccess(): Promise<void> {
+    this.listener.onAccessCheck(this.#isConnected ? { state: "accepted" } : await checkAccess());
+  }
+
+  // Only after connecting, so that on a slow link the copy comes from the browser's cache and delays nothing.
+  #keepOfflineCopy(): void {
+    if (this.#hasOfflineCopy || !("serviceWorker" in navigator)) return;
+    this.#hasOfflineCopy = true;
+    navigator.serviceWorker.register("service_worker.js").catch(console.warn);
   }
 
   #startWorkers(): void {
@@ -83,6 +78,7 @@ export class Connection {
     this.#viewerWorker.onmessage = ({ data }: MessageEvent<WorkerReport>) => {
       if ("status" in data) {
         saveGatewayUrls(data.status);
+        this.#keepOfflineCopy();
         this.#isConnected = data.status.gateways.length > 0;
       }
       this.listener.onReport(data);

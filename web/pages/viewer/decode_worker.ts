@@ -1,10 +1,11 @@
 // Decodes instants for the page. Decoding takes many tasks, and on the page's thread each would wait for a rendering.
 // Frames come straight from the viewer's worker. An instant that arrives during a decode waits, and a newer one replaces it.
-import { decodePointCloud, type Frame, type PointCloud } from "viewcast";
+import type { Frame } from "viewcast";
+import { decodeSurfaceImage, type SurfaceImage } from "./surface_image.js";
 
 export interface DecodedInstant {
   /** By stream. */
-  clouds: Map<string, PointCloud>;
+  images: Map<string, SurfaceImage>;
   /** Why a frame could not be decoded, by stream. */
   errors: Map<string, unknown>;
 }
@@ -20,11 +21,11 @@ let pendingFrames: Frame[] | undefined;
 let isDecoding = false;
 
 async function decodeInstant(frames: Frame[]): Promise<DecodedInstant> {
-  const instant: DecodedInstant = { clouds: new Map(), errors: new Map() };
+  const instant: DecodedInstant = { images: new Map(), errors: new Map() };
   await Promise.all(
     frames.map((frame) =>
-      decodePointCloud(frame).then(
-        (cloud) => instant.clouds.set(frame.stream, cloud),
+      decodeSurfaceImage(frame).then(
+        (image) => instant.images.set(frame.stream, image),
         (error: unknown) => instant.errors.set(frame.stream, error),
       ),
     ),
@@ -40,7 +41,7 @@ async function decodePendingFrames(): Promise<void> {
     const instant = await decodeInstant(frames);
     isDecoding = false;
     ++unacknowledgedCount;
-    const transfer = [...instant.clouds.values()].flatMap(({ positions, colors }) => [positions.buffer, colors.buffer]);
+    const transfer = [...instant.images.values()].flatMap(({ depths, colors }) => [depths.buffer, colors.buffer]);
     postMessage(instant, { transfer });
   }
 }

@@ -5,12 +5,15 @@ import { OrbitControls } from "three/addons/controls/OrbitControls.js";
 import type { SiteLayout } from "viewcast";
 import { createElement, getElement } from "../dom.js";
 import { getParameter, setParameters } from "./address.js";
-import { applyKey, formatPose, ORBIT_LIMITS, parsePose, type Pose } from "./pose.js";
+import { applyKey, formatPose, ORBIT_LIMITS, parsePose, reflectPose, type Pose } from "./pose.js";
 
 const TOUR_RADIANS_PER_SECOND = 0.05;
 const FLIGHT_TIME_CONSTANT_SECONDS = 0.3;
 const MIN_RING_STAGE_COUNT = 5;
 const CLOSE_UP_DISTANCE = 4;
+// A dancer reaches this far from the centre of a stage.
+const DANCE_RADIUS = 2.3;
+const DAMPING_TIME_CONSTANT_SECONDS = 0.15;
 const MIN_EYE_HEIGHT = 0.2;
 // Safari rejects more than 100 changes of the address in 30 s.
 const ADDRESS_INTERVAL_MS = 400;
@@ -25,17 +28,19 @@ export class Navigation {
   /** Undefined while the user drags, and afterwards. */
   #destination: "tour" | { siteName: string } | Pose | undefined;
   #isFirstPose = true;
+  /** The camera and the stages are then reflected in the plane x = 0. A pose in the address never is. */
+  #isMirrored = false;
 
   /** Throws a RangeError if the address has an invalid pose. */
   constructor(
     private readonly camera: THREE.PerspectiveCamera,
-    canvas: HTMLElement,
+    inputElement: HTMLElement,
     acceptsInput: boolean,
   ) {
     const [poseText, siteName] = [getParameter("view"), getParameter("stage")];
     this.#destination = poseText ? parsePose(poseText) : siteName ? { siteName } : "tour";
     camera.position.set(0, 2, 4);
-    this.#controls = new OrbitControls(camera, canvas);
+    this.#controls = new OrbitControls(camera, inputElement);
     Object.assign(this.#controls, {
       enabled: acceptsInput,
       enableDamping: true,
@@ -59,6 +64,17 @@ export class Navigation {
   holdPose(): void {
     if (this.#destination === "tour" || !this.#destination) this.#destination = this.#getSteeredPose();
     this.#saveAddress();
+  }
+
+  /** Keeps what the picture shows. `setLayout` must follow. */
+  setMirror(isMirrored: boolean): void {
+    if (isMirrored === this.#isMirrored) return;
+    this.#isMirrored = isMirrored;
+    this.#tourAngle = Math.PI - this.#tourAngle;
+    if (typeof this.#destination === "object" && "position" in this.#destination)
+      this.#destination = reflectPose(this.#destination);
+    this.camera.position.x *= -1;
+    this.#controls.target.x *= -1;
   }
 
   setLayout(sites: SiteLayout[]): void {
@@ -86,6 +102,8 @@ export class Navigation {
       this.camera.position.lerp(destination.position, blend);
       this.#controls.target.lerp(destination.target, blend);
     }
+    // OrbitControls damps by the frame, so with slow rendering a drag would go on for seconds.
+    this.#controls.dampingFactor = 1 - Math.exp(-elapsedSeconds / DAMPING_TIME_CONSTANT_SECONDS);
     this.#controls.update();
     this.#clampToFloor(this.camera.position);
     this.camera.lookAt(this.#controls.target);
@@ -119,7 +137,8 @@ export class Navigation {
   }
 
   #handleKey(event: KeyboardEvent): void {
-    if (event.ctrlKey || event.metaKey || event.altKey || event.target instanceof HTMLInputElement) return;
+    const isForSlider = event.target === getElement("stream-count") && event.key.startsWith("Arrow");
+    if (event.ctrlKey || event.metaKey || event.altKey || isForSlider) return;
     const pose = applyKey(this.#getSteeredPose(), event.key);
     if (!pose) return;
     event.preventDefault();
@@ -134,9 +153,10 @@ export class Navigation {
 
   #saveAddress(): void {
     const stage = this.#getStageName();
+    const pose = this.#isMirrored ? reflectPose(this.#getSteeredPose()) : this.#getSteeredPose();
     setParameters({
       stage,
-      view: stage || this.#destination === "tour" ? undefined : formatPose(this.#getSteeredPose()),
+      view: stage || this.#destination === "tour" ? undefined : formatPose(pose),
     });
   }
 
@@ -150,7 +170,8 @@ export class Navigation {
   // are about equally far.
   #getTourPose(): Pose {
     const direction = new THREE.Vector3(Math.cos(this.#tourAngle), 0, Math.sin(this.#tourAngle));
-    if (!this.#isRing) return this.#getPoseFacing(this.#center, direction, CLOSE_UP_DISTANCE + 1.45 * this.#radius);
+    if (!this.#isRing)
+      return this.#getPoseFacing(this.#center, direction, this.#getCloseUpDistance() + 1.45 * this.#radius);
     return this.#getPoseFacing(
       this.#center.clone().addScaledVector(direction, this.#radius),
       direction,
@@ -165,8 +186,13 @@ export class Navigation {
     return this.#getPoseFacing(
       stage,
       direction.length() < 0.1 ? new THREE.Vector3(0, 0, -1) : direction.normalize(),
-      CLOSE_UP_DISTANCE,
+      this.#getCloseUpDistance(),
     );
+  }
+
+  // An upright phone's picture is narrow, so it steps back until the stage's width fits.
+  #getCloseUpDistance(): number {
+    return Math.max(CLOSE_UP_DISTANCE, DANCE_RADIUS * this.camera.projectionMatrix.elements[0]);
   }
 
   #getPoseFacing(floorPoint: THREE.Vector3, direction: THREE.Vector3, distance: number): Pose {

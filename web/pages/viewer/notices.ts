@@ -2,6 +2,8 @@
 // detail.
 import type { RefusalCause, RefusalReason, SiteLayout } from "viewcast";
 import { getElement, setText } from "../dom.js";
+import { isSiteHidden } from "./studio_filter.js";
+import type { PlacedImage } from "./surface_layer.js";
 import type { ViewState } from "./view_state.js";
 
 const REASON_TEXTS: Record<RefusalReason, string> = {
@@ -17,11 +19,14 @@ const CAUSE_TEXTS: Partial<Record<RefusalCause, string>> = {
   off_air: "is off the air",
   camera_offline: REASON_TEXTS.offline,
 };
+const MAX_POSE_ERROR_METERS = 0.5;
+const MAX_PROBLEM_PAUSE_MS = 5000;
 
 export const POSE_REMEDY = "This page needs them in the studio's gateway file.";
 
 /** A site has a stage only if one of its cameras has a pose. */
 export function describeUnknownStage(name: string, layout: SiteLayout[]): string {
+  if (isSiteHidden(name)) return `${name} is hidden by "hide=" in the address.`;
   const site = layout.find((candidate) => candidate.name.toLowerCase() === name.toLowerCase());
   return site
     ? `${site.name} cannot be shown: it has no camera poses. ${POSE_REMEDY}`
@@ -60,9 +65,24 @@ export function describeCoarseSite({ name, cameras }: SiteLayout, view: ViewStat
   return text && frames.every(([stream]) => view.isCoarse(stream)) ? `${name} is coarse: ${text}.` : undefined;
 }
 
-/** An element that stays hidden until there has been some text for `delayMs`. */
+/** A payload whose pose is in the shared space stays where it is when its stage and the layout's cameras move. */
+export function describeUnplacedSite(site: SiteLayout, images: Map<string, PlacedImage>): string | undefined {
+  const isUnplaced = site.cameras.some(({ stream, position: [x, y, z] }) => {
+    const image = images.get(stream)?.image;
+    if (!image || image.isStudioRelative) return false;
+    return Math.hypot(image.position.x - x, image.position.y - y, image.position.z - z) > MAX_POSE_ERROR_METERS;
+  });
+  return isUnplaced
+    ? `${site.name} may be off its stage: its cameras send poses in the shared space that differ from the layout's.`
+    : undefined;
+}
+
+/**
+ * An element that stays hidden until there has been some text for `delayMs`. Once a problem has returned, its text
+ * outlasts the problem's pauses, so that the element does not blink.
+ */
 export class DelayedText {
-  #startMs: number | undefined;
+  #problem: { startMs: number; lastMs: number; text: string; state: "steady" | "paused" | "recurring" } | undefined;
 
   constructor(
     private readonly elementId: string,
@@ -71,9 +91,19 @@ export class DelayedText {
 
   /** Call it regularly. */
   updateText(text: string): void {
-    const element = getElement(this.elementId);
-    this.#startMs = text ? (this.#startMs ?? performance.now()) : undefined;
-    element.hidden = !text || (element.hidden && performance.now() - (this.#startMs ?? 0) < this.delayMs);
-    setText(element, element.hidden ? "" : text);
+    const [element, timeMs] = [getElement(this.elementId), performance.now()];
+    const wasShown = !element.hidden;
+    const problem = this.#problem;
+    if (text) {
+      const state = !problem || problem.state === "steady" ? "steady" : "recurring";
+      this.#problem = { startMs: problem?.startMs ?? timeMs, lastMs: timeMs, text, state };
+    } else if (problem?.state === "steady") {
+      this.#problem = wasShown ? { ...problem, state: "paused" } : undefined;
+    } else if (problem && timeMs - problem.lastMs > MAX_PROBLEM_PAUSE_MS) {
+      this.#problem = undefined;
+    }
+    const { startMs = timeMs, text: shownText = "", state = "paused" } = this.#problem ?? {};
+    element.hidden = state === "paused" || (state === "steady" && !wasShown && timeMs - startMs < this.delayMs);
+    setText(element, element.hidden ? "" : shownText);
   }
 }

@@ -53,9 +53,11 @@ export function renderPanel(view: ViewState, status: ViewerStatus, pointCount: n
   );
 
   const { instantsPerSecond, mbps, latencyMs } = view.getRates();
+  // The rate is a mean over the last seconds, which would contradict a list of refusals.
+  const isAnyStreamLive = [...view.getStreamStates().values()].some(({ state }) => state !== "refused");
   const active = status.gateways.find((gateway) => gateway.isActive);
   getElement("statistics").replaceChildren(
-    createStatistic("instants/s", instantsPerSecond.toFixed(0)),
+    createStatistic("instants/s", (isAnyStreamLive ? instantsPerSecond : 0).toFixed(0)),
     createStatistic(
       `of ${status.deadlineMs} ms deadline`,
       latencyMs === undefined ? "none" : `${latencyMs.toFixed(0)} ms`,

@@ -40,6 +40,11 @@ export function applyKey({ position, target }: Pose, key: string): Pose | undefi
   return { position: new THREE.Vector3().setFromSpherical(offset).add(movedTarget), target: movedTarget };
 }
 
+/** In the plane x = 0. */
+export function reflectPose({ position, target }: Pose): Pose {
+  return { position: position.clone().setX(-position.x), target: target.clone().setX(-target.x) };
+}
+
 export function formatPose({ position, target }: Pose): string {
   return [...position, ...target].map((value) => Number(value.toFixed(2))).join();
 }

@@ -5,16 +5,14 @@ import type { SiteLayout } from "viewcast";
 // A dancer at the centre of a stage, in metres from that centre.
 const DANCER_BOUNDS = new THREE.Box3(new THREE.Vector3(-0.5, 0, -0.5), new THREE.Vector3(0.5, 2, 0.5));
 
-export function listSitesInView(camera: THREE.Camera, sites: SiteLayout[]): SiteLayout[] {
-  const matrix = camera.projectionMatrix.clone().multiply(camera.matrixWorldInverse);
-  const frustum = new THREE.Frustum().setFromProjectionMatrix(matrix);
+export function listSitesInView(frustum: THREE.Frustum, sites: SiteLayout[]): SiteLayout[] {
   return sites.filter(({ stage: [x, y, z] }) =>
     frustum.intersectsBox(DANCER_BOUNDS.clone().translate(new THREE.Vector3(x, y, z))),
   );
 }
 
-export function describeScene(camera: THREE.Camera, sites: SiteLayout[], shownStreams: Set<string>): string {
-  const names = listSitesInView(camera, sites).map(({ name, cameras }) =>
+export function describeScene(sitesInView: SiteLayout[], shownStreams: Set<string>): string {
+  const names = sitesInView.map(({ name, cameras }) =>
     cameras.some(({ stream }) => shownStreams.has(stream)) ? name : `${name} (empty)`,
   );
   return `Stages in view: ${names.join(", ") || "none"}`;

@@ -9,28 +9,31 @@ interface ServiceWorkerEvent extends Event {
 }
 
 const CACHE_NAME = "viewer";
+// Relative to this script, because a proxy may serve the page under a path prefix.
 const PAGE_PATHS = [
-  "/",
-  "/style.css",
-  "/viewer.css",
-  "/viewer.js",
-  "/viewer_worker.js",
-  "/decode_worker.js",
-  "/viewcast.js",
-];
+  ".",
+  "style.css",
+  "viewer.css",
+  "loader.js",
+  "viewer.js",
+  "viewer_worker.js",
+  "decode_worker.js",
+  "viewcast.js",
+].map((path) => new URL(path, location.href).pathname);
 const FETCH_TIMEOUT_MS = 2000;
 // After a failure the page's other files come from the cache too, instead of each waiting for its own timeout.
 const FAILURE_BACKOFF_MS = 5000;
 
 let failureTimeMs = -Infinity;
 
-async function fetchPageFile(path: string): Promise<Response> {
+async function fetchPageFile(request: Request, path: string): Promise<Response> {
   const cache = await caches.open(CACHE_NAME);
   const cached = await cache.match(path);
   if (cached && performance.now() < failureTimeMs + FAILURE_BACKOFF_MS) return cached;
-  const download = fetch(path).then(async (response) => {
-    if (!response.ok) return cached ?? response;
-    await cache.put(path, response.clone());
+  const download = fetch(request).then(async (response) => {
+    if (response.status >= 500 || response.status === 429) return cached ?? response;
+    // A redirect or a refusal may be a proxy's sign-in page, which the user must see.
+    if (response.ok && !response.redirected) await cache.put(path, response.clone());
     return response;
   });
   if (!cached) return download;
@@ -46,8 +49,10 @@ addEventListener("install", (event) =>
 );
 
 addEventListener("fetch", (event) => {
-  const { pathname } = new URL((event as ServiceWorkerEvent).request.url);
-  if (PAGE_PATHS.includes(pathname)) (event as ServiceWorkerEvent).respondWith(fetchPageFile(pathname));
+  const { request } = event as ServiceWorkerEvent;
+  const { pathname } = new URL(request.url);
+  if (request.method === "GET" && PAGE_PATHS.includes(pathname))
+    (event as ServiceWorkerEvent).respondWith(fetchPageFile(request, pathname));
 });
 
 export {};

@@ -3,7 +3,7 @@
 import type { TrackInfo, TrackMessage } from "viewcast";
 import { createElement, getElement, setText } from "../dom.js";
 import { isGuestToken, loadToken } from "../token.js";
-import { getParameter, setParameters } from "./address.js";
+import { getParameter, listParameter, setParameters } from "./address.js";
 import { SAMPLES_PER_SECOND } from "./playout_schedule.js";
 import { TrackPlayer } from "./track_player.js";
 
@@ -21,10 +21,6 @@ interface TrackRow {
   meter: HTMLMeterElement;
   state: HTMLElement;
   player?: TrackPlayer;
-}
-
-function listParameter(name: string): string[] {
-  return getParameter(name)?.split(",") ?? [];
 }
 
 function describeTrack(row: TrackRow, info: TrackInfo | undefined, isRunning: boolean): string {

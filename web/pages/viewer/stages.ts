@@ -3,9 +3,16 @@ import * as THREE from "three";
 import type { CameraLayout, SiteLayout } from "viewcast";
 import type { ViewState } from "./view_state.js";
 
+/** A middle grey, on which both black and white clothes show. */
+export const BACKGROUND_COLOR = 0x767c88;
 const FLOOR_RADIUS = 24;
 const STAGE_RADIUS = 2.3;
 const FRUSTUM_DEPTH = 0.06;
+const LABEL_HEIGHT = 0.275;
+const LABEL_FONT = "600 72px Inter, system-ui, sans-serif";
+const LABEL_HEIGHT_PIXELS = 128;
+// The names of stages that are nearer than this to each other are stacked.
+const SHARED_FLOOR_DISTANCE = 1.5;
 const STATE_COLORS = {
   unranked: 0x2c3854,
   joining: 0xffc45c,
@@ -36,7 +43,7 @@ function paintStageLight(context: CanvasRenderingContext2D): void {
     [0.91, 0.12],
     [1, 0],
   ] as const;
-  for (const [offset, opacity] of stops) gradient.addColorStop(offset, `rgba(108, 170, 255, ${opacity})`);
+  for (const [offset, opacity] of stops) gradient.addColorStop(offset, `rgba(214, 228, 255, ${opacity})`);
   context.fillStyle = gradient;
   context.fillRect(0, 0, 512, 512);
 }
@@ -52,21 +59,22 @@ function createFloor(): THREE.LineSegments {
   }
   return new THREE.LineSegments(
     new THREE.BufferGeometry().setFromPoints(points),
-    new THREE.LineBasicMaterial({ color: 0x18213a }),
+    new THREE.LineBasicMaterial({ color: 0x666c78 }),
   );
 }
 
 function createLabel(text: string): THREE.Sprite {
-  const map = paintTexture(512, 128, (context) => {
-    Object.assign(context, {
-      font: "600 72px Inter, system-ui, sans-serif",
-      fillStyle: "#c9d6ee",
-      textAlign: "center",
-    });
-    context.fillText(text, 256, 88, 500);
+  const ruler = document.createElement("canvas").getContext("2d") as CanvasRenderingContext2D;
+  ruler.font = LABEL_FONT;
+  const width = Math.ceil(ruler.measureText(text).width) + 16;
+  const map = paintTexture(width, LABEL_HEIGHT_PIXELS, (context) => {
+    Object.assign(context, { font: LABEL_FONT, fillStyle: "#ffffff", textAlign: "center" });
+    context.fillText(text, width / 2, 88);
   });
   const label = new THREE.Sprite(new THREE.SpriteMaterial({ map, depthWrite: false }));
-  label.scale.set(1.1, 0.275, 1);
+  const aspect = width / LABEL_HEIGHT_PIXELS;
+  const height = Math.min(LABEL_HEIGHT, (1.4 * STAGE_RADIUS) / aspect);
+  label.scale.set(height * aspect, height, 1);
   return label;
 }
 
@@ -101,18 +109,24 @@ export class StageLayer extends THREE.Group {
     depthWrite: false,
   });
 
+  constructor(private readonly showsCameras: boolean) {
+    super();
+  }
+
   setLayout(sites: SiteLayout[]): void {
     for (const resource of this.#resources.splice(0)) resource.dispose();
     this.#frustums.clear();
     this.clear().add(this.#floor);
-    for (const site of sites) {
+    for (const [index, site] of sites.entries()) {
+      const sharesFloor = ({ stage }: SiteLayout) =>
+        Math.hypot(stage[0] - site.stage[0], stage[2] - site.stage[2]) < SHARED_FLOOR_DISTANCE;
       const light = new THREE.Mesh(this.#lightGeometry, this.#lightMaterial);
       light.position.set(...site.stage).y += 0.002;
       const label = createLabel(site.name);
-      label.position.set(...site.stage).y += 2.2;
+      label.position.set(...site.stage).y += 2.2 + LABEL_HEIGHT * sites.slice(0, index).filter(sharesFloor).length;
       this.add(light, label);
       this.#resources.push(label.material, label.material.map as THREE.Texture);
-      for (const camera of site.cameras) {
+      for (const camera of this.showsCameras ? site.cameras : []) {
         const frustum = createFrustum(camera);
         this.add(frustum);
         this.#frustums.set(camera.stream, frustum);

@@ -82,10 +82,6 @@ export class ViewState {
     return this.isCoarse(stream) ? "coarse" : (status?.state ?? "joining");
   }
 
-  getInstantAgeMs(): number {
-    return performance.now() - (this.#instants.at(-1)?.timeMs ?? -Infinity);
-  }
-
   getRates(): { instantsPerSecond: number; mbps: number; latencyMs: number | undefined } {
     const instants = this.#instants.filter((instant) => instant.timeMs > performance.now() - WINDOW_MS);
     const sumField = (field: "latencyMs" | "size") => instants.reduce((sum, instant) => sum + instant[field], 0);

@@ -15,7 +15,7 @@ import { getErrorMessage } from "../dom.js";
 /** The options come first, once. Without a viewpoint, no stream is requested. */
 export type WorkerRequest =
   | { options: Omit<ViewerOptions, "onEvent">; framePort: MessagePort }
-  | { viewpoint: Viewpoint | undefined }
+  | { viewpoint: Viewpoint | undefined; hiddenSiteNames: string[] }
   | { subscriptions: string[] };
 
 /** `pollTimeMs` and capture times are on the worker's clock. An instant's payloads go only to `framePort`. */
@@ -29,6 +29,7 @@ const STATUS_INTERVAL_MS = 200;
 const RETRY_DELAY_MS = 1000;
 
 let viewer: Viewer | undefined;
+let appliedHiddenSites = "";
 
 function sendReport(report: WorkerReport): void {
   postMessage(report);
@@ -60,9 +61,15 @@ async function connectWithRetries(options: ViewerOptions): Promise<Viewer> {
   }
 }
 
+function applyView(connected: Viewer, viewpoint: Viewpoint | undefined, hiddenSiteNames: string[]): void {
+  if (hiddenSiteNames.join() !== appliedHiddenSites) connected.setHiddenSites(hiddenSiteNames);
+  appliedHiddenSites = hiddenSiteNames.join();
+  if (viewpoint) connected.setViewpoint(viewpoint);
+  else connected.setRanking([]);
+}
+
 async function handleRequest(request: WorkerRequest): Promise<void> {
-  if ("viewpoint" in request)
-    return request.viewpoint ? viewer?.setViewpoint(request.viewpoint) : viewer?.setRanking([]);
+  if ("viewpoint" in request) return viewer && applyView(viewer, request.viewpoint, request.hiddenSiteNames);
   if ("subscriptions" in request) return viewer?.setSubscriptions(request.subscriptions);
   const connected = (viewer = await connectWithRetries({
     ...request.options,

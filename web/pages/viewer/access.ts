@@ -1,0 +1,50 @@
+// Finds out why the page is not connected. A failed WebSocket does not give the status of its handshake, so this makes
+// the same request without the upgrade.
+import { isGuestToken, loadToken, makeAuthorizationHeaders, readGuestExpiry } from "../token.js";
+
+export const ACCESS_CHECK_INTERVAL_MS = 2000;
+const EXPIRY_WARNING_MS = 10 * 60_000;
+// What a proxy answers when its gateway is down.
+const BAD_GATEWAY_STATUSES = [502, 504];
+
+export type Access = { state: "accepted" | "unreachable" } | { state: "rejected"; text: string };
+
+// In this device's time zone.
+function describeExpiredLink(expiry: Date): string {
+  return `No access: this link expired at ${expiry.toLocaleString()}. Ask the studio for a new one.`;
+}
+
+/** This device's clock decides only while no gateway serves the page. */
+export function describeExpiry(isConnected: boolean): string | undefined {
+  const expiry = readGuestExpiry(loadToken());
+  if (!expiry || expiry.getTime() - Date.now() > EXPIRY_WARNING_MS) return undefined;
+  if (!isConnected) return expiry.getTime() <= Date.now() ? describeExpiredLink(expiry) : undefined;
+  return `This link expires at ${expiry.toLocaleTimeString()}. Ask the studio for a new one.`;
+}
+
+async function describeRejection(response: Response): Promise<string> {
+  const [token, text] = [loadToken(), (await response.text()).trim()];
+  const expiry = readGuestExpiry(token);
+  if (response.headers.get("Content-Type")?.includes("html"))
+    return `No access: a proxy answers with status ${response.status}. Reload the page.`;
+  if (response.status === 401 && !token)
+    return 'No access: open the whole link, which ends in "#token=" and the token.';
+  return expiry && isGuestToken(token) && text.includes("expired") ? describeExpiredLink(expiry) : `No access: ${text}`;
+}
+
+export async function checkAccess(): Promise<Access> {
+  try {
+    const response = await fetch("api/viewer", {
+      headers: makeAuthorizationHeaders(loadToken()),
+      redirect: "manual",
+      signal: AbortSignal.timeout(ACCESS_CHECK_INTERVAL_MS),
+    });
+    if (response.type === "opaqueredirect")
+      return { state: "rejected", text: "No access: a proxy asks you to sign in. Reload the page." };
+    if ([401, 403, 503].includes(response.status))
+      return { state: "rejected", text: await describeRejection(response) };
+    return { state: BAD_GATEWAY_STATUSES.includes(response.status) ? "unreachable" : "accepted" };
+  } catch {
+    return { state: "unreachable" };
+  }
+}
