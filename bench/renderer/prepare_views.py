@@ -112,7 +112,7 @@ def remove_background(sensor: Sensor) -> Array:
 
 
 def make_reference(sensor: Sensor, is_background: Array) -> Array:
-    """Returns RGBA pixels. Alpha is 255 in the foreground, 0 in the background, and 128 where the sensor cannot tell."""
+    """Returns RGBA pixels. Alpha is 255 in the foreground, 0 in the background, and 128 where that is unknown."""
     matrix, (height, width) = sensor.get_matrix(REFERENCE_SCALE), sensor.depths.shape
     size = (REFERENCE_SCALE * width, REFERENCE_SCALE * height)
     maps = cv2.initUndistortRectifyMap(sensor.get_matrix(), sensor.get_distortion(), None, matrix, size, cv2.CV_32FC1)
@@ -126,10 +126,6 @@ def make_reference(sensor: Sensor, is_background: Array) -> Array:
 
 
 def encode_sensor(sensor: Sensor, color_scale: int, frame_size: int) -> bytes:
-    matrix, (height, width) = sensor.get_matrix(), sensor.depths.shape
-    camera = rgbd.Camera(
-        width, height, sensor.get_pose(), matrix.diagonal()[:2], matrix[:2, 2], sensor.get_distortion()
-    )
     colors = sensor.sample_colors(sensor.compute_points(color_scale), color_scale)
     encoder = rgbd.Encoder(layer_count=1)
     encoder.set_target_sizes([frame_size])

@@ -104,7 +104,7 @@ export function sendEvent(event: ViewerEvent): Promise<void> {
       if (data.event.type === "instant") mocks.instant = data;
       mocks.viewer.onmessage?.({ data });
     },
-    { event: event as { type: string }, pollTimeMs: 0, payloadSize: 0 },
+    { event: event, pollTimeMs: 0, payloadSize: 0 },
   );
 }
 
@@ -135,7 +135,12 @@ function deliverImages(mockImages: Record<string, MockImage>): void {
     const size = { width: 32, height: 32, colorWidth: 32, colorHeight: 32 };
     const lens = { focalLength: { x: 64, y: 64 }, principalPoint: { x: 16, y: 16 }, distortion: [], depthUnit: 0.001 };
     const orientation = { x: 0, y: Math.sin(yawRadians / 2), z: 0, w: Math.cos(yawRadians / 2) };
-    const surface = { lattice: { columnCount: 5, rowCount: 5, spacing: 8, rays }, pointCount: 1024, meanDepth: 2 };
+    const surface = {
+      lattice: { columnCount: 5, rowCount: 5, spacing: 8, rays },
+      pointCount: 1024,
+      meanDepth: 2,
+      bounds: [-0.7, -0.7, -1.5, 0.7, 0.7, -2.7],
+    };
     return [
       stream,
       { ...size, ...lens, ...surface, depths, colors, position: { x, y, z }, orientation, isStudioRelative },

@@ -56,7 +56,7 @@ async function renderImages(images: Record<string, MockImage>): Promise<{ runs: 
   return { runs: row.replace(/(.)\1+/g, "$1"), row };
 }
 
-async function showStudio(query: string, site: SiteLayout = STUDIO): Promise<void> {
+async function showStudio(query: string, site = STUDIO): Promise<void> {
   await loadPage(query);
   await setStatus([site]);
   await showFrame();
@@ -121,7 +121,7 @@ void describe("the viewer page's picture", () => {
   });
 
   void test("the mirror view exchanges left and right, and requests the same viewpoint", async () => {
-    await showStudio("?view=1,1,3,0,1,0");
+    await showStudio("?view=1,1,3,0,1,0&panels=details");
     const images = {
       "lon/0": { ...RED_SQUARE, position: [-0.6, 1, 2] },
       "lon/1": { position: [0.6, 1, 2], color: [0, 0, 255] },
@@ -130,7 +130,7 @@ void describe("the viewer page's picture", () => {
     const { orientation } = await waitForViewpoint([1, 1, 3]);
     await page.getByRole("button", { name: "Mirror" }).click();
     assert.equal((await renderImages(images)).runs, ".B.R.");
-    await page.waitForURL(/view=1,1,3,0,1,0&mirror=on/);
+    await page.waitForURL(/view=1,1,3,0,1,0&panels=details&mirror=on/);
     await showStudio(new URL(page.url()).search);
     assert.equal((await renderImages(images)).runs, ".B.R.");
     assert.equal((await waitForViewpoint([1, 1, 3])).orientation[1].toFixed(3), orientation[1].toFixed(3));

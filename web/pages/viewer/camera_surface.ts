@@ -13,6 +13,8 @@ import {
 const MAX_CELL_COUNT = 2 ** 18;
 // Cells grow until they would exceed this many pixels on the screen.
 const MAX_CELL_PIXELS = 3;
+// A camera that looks from further round than this adds little, so its cells may be twice as wide.
+const REAR_VIEW_RADIANS = 1.6;
 const QUAD_CORNERS = [0, 1, 2, 2, 1, 3];
 
 function createQuadIndexes(): THREE.BufferAttribute {
@@ -36,12 +38,14 @@ export class CameraSurface extends THREE.Object3D {
     depthBuffer: false,
   });
   readonly #filter: THREE.Mesh;
+  readonly #box = new THREE.Box3();
   #isFiltered = false;
   readonly #uniforms = {
     depths: { value: this.#filteredDepths.texture },
     rawDepths: { value: new THREE.Texture() },
     colors: { value: new THREE.Texture() },
     rays: { value: new THREE.Texture() },
+    region: { value: new THREE.Vector4(0, 0, 1, 1) },
     raySpacing: { value: 1 },
     depthUnit: { value: 1 },
     focalLength: { value: 1 },
@@ -101,6 +105,7 @@ export class CameraSurface extends THREE.Object3D {
     this.#uniforms.raySpacing.value = lattice.spacing;
     this.#uniforms.depthUnit.value = image.depthUnit;
     this.#uniforms.focalLength.value = image.focalLength.y;
+    this.#box.setFromArray(image.bounds);
     this.#isFiltered = false;
   }
 
@@ -113,24 +118,37 @@ export class CameraSurface extends THREE.Object3D {
     renderer.render(this.#filter, new THREE.Camera());
   }
 
-  /** `eye` is in the coordinates of this object's parent. */
-  setEye(eye: THREE.Vector3, pixelsPerRadian: number): void {
-    if (!this.image) return;
-    const { width, height, meanDepth, focalLength, principalPoint } = this.image;
-    const center = new THREE.Vector3(
-      (width / 2 - principalPoint.x) / focalLength.x,
-      (principalPoint.y - height / 2) / focalLength.y,
-      -1,
-    ).multiplyScalar(meanDepth);
-    const sightLine = center.clone().sub(eye.clone().applyMatrix4(this.matrix.clone().invert()));
-    this.#uniforms.viewAngle.value = sightLine.angleTo(center);
+  /**
+   * Selects the size of the cells, and returns a box in clip coordinates that holds the surface. `eye` is in the
+   * coordinates of this object's parent.
+   */
+  prepareView(eye: THREE.Camera, pixelsPerRadian: number): THREE.Box2 {
+    const bounds = new THREE.Box2();
+    if (!this.image) return bounds;
+    const { width, height, meanDepth, focalLength } = this.image;
+    const box = this.#box;
+    const center = box.getCenter(new THREE.Vector3());
+    const toEye = eye.matrixWorldInverse.clone().multiply(this.matrix);
+    const sightLine = center.clone().sub(new THREE.Vector3().applyMatrix4(toEye.clone().invert()));
+    const viewAngle = (this.#uniforms.viewAngle.value = sightLine.angleTo(center));
     const sampleSizePixels = (pixelsPerRadian * meanDepth) / focalLength.y / sightLine.length();
-    let cellSize = THREE.MathUtils.clamp(Math.floor(MAX_CELL_PIXELS / sampleSizePixels), 1, Math.max(width, height));
+    const maxCellPixels = MAX_CELL_PIXELS * (viewAngle > REAR_VIEW_RADIANS ? 2 : 1);
+    let cellSize = THREE.MathUtils.clamp(Math.floor(maxCellPixels / sampleSizePixels), 1, Math.max(width, height));
     const countCells = () => Math.ceil(width / cellSize) * Math.ceil(height / cellSize);
     while (countCells() > MAX_CELL_COUNT) ++cellSize;
     this.#uniforms.cellSize.value = cellSize;
     this.#uniforms.cellCounts.value.set([Math.ceil(width / cellSize), Math.ceil(height / cellSize)]);
     this.#geometry.setDrawRange(0, QUAD_CORNERS.length * countCells());
+
+    // The box is around the pixels' centres, and their cells reach further.
+    const { min, max } = box
+      .clone()
+      .expandByScalar((-box.min.z * cellSize) / focalLength.y)
+      .applyMatrix4(toEye);
+    if (min.z >= 0) return bounds;
+    if (max.z >= 0) return bounds.set(new THREE.Vector2(-1, -1), new THREE.Vector2(1, 1));
+    const projected = new THREE.Box3(min, max).applyMatrix4(eye.projectionMatrix);
+    return bounds.set(new THREE.Vector2().copy(projected.min), new THREE.Vector2().copy(projected.max));
   }
 
   #addPass(renderOrder: number, parameters: THREE.ShaderMaterialParameters): void {

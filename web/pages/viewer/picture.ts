@@ -22,6 +22,7 @@ export class Picture {
   readonly cameraRig = new THREE.Group().add(this.camera);
   /** Its children are in the shared space. The mirror view reflects it in the plane x = 0, but not the camera. */
   readonly space = new THREE.Group();
+  readonly throttle = new RenderThrottle();
   renderer = createRenderer(getElement("scene"));
   /** Why there is no picture. */
   problem: string | undefined;
@@ -67,13 +68,10 @@ export class Picture {
       this.problem = undefined;
     });
     let previousTimeMs = performance.now();
-    const throttle = new RenderThrottle();
     renderer.setAnimationLoop(() => {
       const timeMs = performance.now();
-      if (!renderer.xr.isPresenting) {
-        if (!throttle.admitFrame(timeMs)) return;
-        this.onAdvance?.((timeMs - previousTimeMs) / 1000);
-      }
+      if (!this.throttle.admitFrame(timeMs, !renderer.xr.isPresenting)) return;
+      if (!renderer.xr.isPresenting) this.onAdvance?.((timeMs - previousTimeMs) / 1000);
       previousTimeMs = timeMs;
       renderer.render(this.#scene, this.camera);
       this.onRender?.();
@@ -92,7 +90,8 @@ export class Picture {
     try {
       this.renderer = createRenderer(previous.domElement.cloneNode() as HTMLElement);
     } catch (error) {
-      return this.#handleContextLoss(`Restart the browser if this lasts: ${getErrorMessage(error)}`);
+      this.#handleContextLoss(`Restart the browser if this lasts: ${getErrorMessage(error)}`);
+      return;
     }
     previous.domElement.replaceWith(this.renderer.domElement);
     void previous.xr.getSession()?.end();

@@ -1,7 +1,7 @@
 // Draws the cameras' images as one surface, in three passes for each eye:
 // 1. The opaque parts of all surfaces write their depths, moved slightly away from the eye.
 // 2. Whatever is in front of that depth adds its weighted colour, its weight and its opacity to a floating-point target.
-// 3. This mesh covers the viewport, and divides the colours by the weights. It is drawn last, so no scenery covers a dancer.
+// 3. This mesh covers that part of the viewport, and divides the colours by the weights. It is drawn last, so no scenery covers a dancer.
 import * as THREE from "three";
 import type { SiteLayout } from "viewcast";
 import { CameraSurface } from "./camera_surface.js";
@@ -30,6 +30,9 @@ export function getCameraMatrix({
 }
 
 export class SurfaceLayer extends THREE.Mesh {
+  /** From 0 to 1. A slow GPU gets larger cells with less. */
+  detail = 1;
+  readonly #region = new THREE.Vector4();
   readonly #surfaces: CameraSurface[] = [];
   readonly #scene = new THREE.Scene();
   readonly #eye = Object.assign(new THREE.Camera(), { matrixWorldAutoUpdate: false });
@@ -45,7 +48,11 @@ export class SurfaceLayer extends THREE.Mesh {
     this.material = new THREE.ShaderMaterial({
       vertexShader: VIEWPORT_VERTEX_SHADER,
       fragmentShader: RESOLVE_FRAGMENT_SHADER,
-      uniforms: { colorSums: { value: this.#sums.textures[0] }, opacitySums: { value: this.#sums.textures[1] } },
+      uniforms: {
+        colorSums: { value: this.#sums.textures[0] },
+        region: { value: this.#region },
+        opacitySums: { value: this.#sums.textures[1] },
+      },
       side: THREE.DoubleSide,
       forceSinglePass: true,
       transparent: true,
@@ -77,20 +84,33 @@ export class SurfaceLayer extends THREE.Mesh {
     this.#eye.projectionMatrix.copy(camera.projectionMatrix);
     this.#eye.matrixWorldInverse.multiplyMatrices(camera.matrixWorldInverse, this.matrixWorld);
     this.#eye.matrixWorld.copy(this.#eye.matrixWorldInverse).invert();
-    const eyePosition = new THREE.Vector3().setFromMatrixPosition(this.#eye.matrixWorld);
-    const pixelsPerRadian = (viewport.height * camera.projectionMatrix.elements[5]) / 2;
-    for (const surface of this.#surfaces) surface.setEye(eyePosition, pixelsPerRadian);
+    const pixelsPerRadian = (this.detail * viewport.height * camera.projectionMatrix.elements[5]) / 2;
+    const bounds = new THREE.Box2();
+    for (const surface of this.#surfaces) bounds.union(surface.prepareView(this.#eye, pixelsPerRadian));
+    this.#limitPasses(bounds, viewport);
 
     const [target, isXrEnabled] = [renderer.getRenderTarget(), renderer.xr.enabled];
     renderer.xr.enabled = false;
     for (const surface of this.#surfaces) surface.filterDepths(renderer);
-    this.#sums.setSize(viewport.width, viewport.height);
     renderer.setRenderTarget(this.#sums);
     renderer.setClearColor(0, 0);
     renderer.render(this.#scene, this.#eye);
     renderer.xr.enabled = isXrEnabled;
     renderer.setRenderTarget(target);
     renderer.state.viewport(viewport);
+  }
+
+  // Dancers cover a small part of the viewport, and clearing and reading the sums costs more than drawing them.
+  #limitPasses({ min, max }: THREE.Box2, { width, height }: THREE.Vector4): void {
+    const size = new THREE.Vector2(width, height);
+    const toPixels = (corner: THREE.Vector2) => corner.clampScalar(-1, 1).addScalar(1).multiply(size).divideScalar(2);
+    const low = toPixels(min).floor();
+    const extent = toPixels(max).ceil().max(low).sub(low);
+    this.#sums.setSize(width, height);
+    this.#sums.scissorTest = true;
+    this.#sums.scissor.set(low.x, low.y, extent.x, extent.y);
+    this.#region.copy(this.#sums.scissor).divide(new THREE.Vector4(width, height, width, height));
+    (this.material as THREE.ShaderMaterial).uniformsNeedUpdate = true;
   }
 
   #findSurface(image: SurfaceImage | undefined): CameraSurface | undefined {

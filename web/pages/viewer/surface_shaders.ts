@@ -8,11 +8,13 @@ const MAX_STEP_FUNCTION = `
     return depth * clamp(4.0 * pixelDistance / focalLength, 0.03, 0.5);
   }`;
 
+// Draws a plane over `region`: the left, bottom, width and height, as shares of the viewport.
 export const VIEWPORT_VERTEX_SHADER = `
+  uniform vec4 region;
   varying vec2 screenPosition;
   void main() {
-    screenPosition = uv;
-    gl_Position = vec4(position.xy, 0.0, 1.0);
+    screenPosition = region.xy + uv * region.zw;
+    gl_Position = vec4(2.0 * screenPosition - 1.0, 0.0, 1.0);
   }`;
 
 // Runs once for each image, and writes the bits of two floats: the smoothed depth in metres, and a confidence from 0 to

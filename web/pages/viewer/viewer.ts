@@ -70,6 +70,7 @@ class ViewerPage {
     this.#picture.space.add(this.#stages, this.#surfaces);
     this.#picture.onAdvance = (elapsedSeconds) => this.#navigation.advance(elapsedSeconds);
     this.#picture.onRender = () => {
+      this.#surfaces.detail = this.#picture.throttle.detail;
       const canvas = this.#picture.renderer.domElement;
       const description = describeScene(this.#listSitesInView(), new Set(this.#placedImages.keys()));
       if (canvas.ariaLabel !== description) canvas.ariaLabel = description;

@@ -61,15 +61,19 @@ async function connectWithRetries(options: ViewerOptions): Promise<Viewer> {
   }
 }
 
-function applyView(connected: Viewer, viewpoint: Viewpoint | undefined, hiddenSiteNames: string[]): void {
-  if (hiddenSiteNames.join() !== appliedHiddenSites) connected.setHiddenSites(hiddenSiteNames);
+function applyView(viewpoint: Viewpoint | undefined, hiddenSiteNames: string[]): void {
+  if (!viewer) return;
+  if (hiddenSiteNames.join() !== appliedHiddenSites) viewer.setHiddenSites(hiddenSiteNames);
   appliedHiddenSites = hiddenSiteNames.join();
-  if (viewpoint) connected.setViewpoint(viewpoint);
-  else connected.setRanking([]);
+  if (viewpoint) viewer.setViewpoint(viewpoint);
+  else viewer.setRanking([]);
 }
 
 async function handleRequest(request: WorkerRequest): Promise<void> {
-  if ("viewpoint" in request) return viewer && applyView(viewer, request.viewpoint, request.hiddenSiteNames);
+  if ("viewpoint" in request) {
+    applyView(request.viewpoint, request.hiddenSiteNames);
+    return;
+  }
   if ("subscriptions" in request) return viewer?.setSubscriptions(request.subscriptions);
   const connected = (viewer = await connectWithRetries({
     ...request.options,
