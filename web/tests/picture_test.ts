@@ -1,7 +1,7 @@
 // The pixels that the viewer page draws, with mock workers.
 import assert from "node:assert/strict";
 import { beforeEach, describe, test } from "node:test";
-import type { Position, SiteLayout, Viewpoint } from "viewcast";
+import type { Position, Viewpoint } from "viewcast";
 import { emulateHeadset } from "./emulated_headset.js";
 import { waitUntil } from "./harness.js";
 import {
