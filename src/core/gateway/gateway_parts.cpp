@@ -73,7 +73,7 @@ void add_air_state(GatewayStatus& status, const AirSwitch& air_switch) {
   const AirState& state = air_switch.get_state();
   status.is_off_air = state.is_off_air(std::nullopt);
   status.is_off_air_since_start = air_switch.get_replica().get_status(std::nullopt) == AirStatus::kOffSinceStart;
-  status.refuses_outside_viewers = air_switch.withholds_sources();
+  status.refuses_outside_viewers = !air_switch.get_withheld_sources().empty();
   status.on_air_count = air_switch.get_replica().get_on_air_count(std::nullopt);
   // A camera whose state differs from the site's is listed even if it has not connected since the start.
   for (const AirCommand& command : state.commands) {

@@ -207,7 +207,7 @@ struct GatewayStatus {
   uint64_t on_air_count = 0;             // How often the whole site has returned to the air since this gateway started.
   bool is_off_air_since_start = false;   // AirStatus::kOffSinceStart, for the whole site.
   BitRate uplink_limit;                  // As in GatewayConfig; 0 without one.
-  bool refuses_outside_viewers = false;  // As AirSwitch::withholds_sources.
+  bool refuses_outside_viewers = false;  // AirSwitch withholds a source.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.site_name, self.gateway_index, self.is_active, self.is_stopping, self.term,

@@ -49,10 +49,16 @@ bool AccessControl::may_send(PeerId peer, const DataPacket& packet) const {
   return may_send(peer, packet.track.site, std::nullopt, packet.capture_time - packet.clock_error, packet.is_private);
 }
 
-std::vector<uint16_t> AccessControl::list_commanded_cameras() const {
+std::vector<uint16_t> AccessControl::list_camera_exceptions() const {
+  std::set<std::optional<uint16_t>> sources = air_switch_.get_withheld_sources();
+  for (const AirCommand& command : air_switch_.get_state().commands) sources.insert(command.camera_index);
+  // A withheld track hides no camera.
+  if (is_withheld(std::nullopt)) {
+    for (uint16_t index = 0; index < kMaxCamerasPerSite; ++index) sources.insert(index);
+  }
   std::vector<uint16_t> camera_indexes;
-  for (const AirCommand& command : air_switch_.get_state().commands) {
-    if (command.camera_index) camera_indexes.push_back(*command.camera_index);
+  for (const std::optional<uint16_t> source : sources) {
+    if (source && is_source_private(source) != is_source_private(std::nullopt)) camera_indexes.push_back(*source);
   }
   return camera_indexes;
 }

@@ -42,11 +42,14 @@ class AccessControl {
   [[nodiscard]] bool is_off_air(std::optional<uint16_t> camera_index) const {
     return air_switch_.get_state().is_off_air(camera_index);
   }
-  // The cameras for which is_off_air may differ from that of the site.
-  [[nodiscard]] std::vector<uint16_t> list_commanded_cameras() const;
   [[nodiscard]] bool is_withheld(std::optional<uint16_t> camera_index) const {
     return air_switch_.is_withheld(camera_index);
   }
+  [[nodiscard]] bool is_source_private(std::optional<uint16_t> camera_index) const {
+    return is_off_air(camera_index) || is_withheld(camera_index);
+  }
+  // The cameras for which is_source_private differs from that of the tracks.
+  [[nodiscard]] std::vector<uint16_t> list_camera_exceptions() const;
   [[nodiscard]] bool is_permitted(PeerId viewer, SiteId source) const;
   [[nodiscard]] bool is_outside(PeerId viewer) const { return locator_.is_outside(viewer); }
 

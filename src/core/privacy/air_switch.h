@@ -60,7 +60,7 @@ class AirSwitch {
   [[nodiscard]] bool is_withheld(std::optional<uint16_t> camera_index) const {
     return withheld_sources_.contains(camera_index);
   }
-  [[nodiscard]] bool withholds_sources() const { return !withheld_sources_.empty(); }
+  [[nodiscard]] const std::set<std::optional<uint16_t>>& get_withheld_sources() const { return withheld_sources_; }
   [[nodiscard]] bool has_report(PeerId peer) const { return reports_.at(peer).has_value(); }
   [[nodiscard]] AirConfirmation get_confirmation(const AirReceipt& receipt) const;
 
