@@ -125,7 +125,22 @@ void BrowserService::forward_frame(const FramePointer& frame) {
 void BrowserService::receive_report(TimePoint now, const LastHopReport& report) {
   const AudienceDemand& change = report.demand_change;
   VIEWCAST_ASSERT(sink_ != nullptr);
-  demand_.add_demand(change);
+  // A change of the shared weights alone waits for the next poll.
+  const auto get_layer_use = [this](StreamId stream) {
+    const auto entry = demand_.streams.find(stream);
+    if (entry == demand_.streams.end()) return std::tuple(uint8_t{0}, uint8_t{0}, false);
+    const StreamAudience& audience = entry->second;
+    return std::tuple(count_layers(audience.viewer_counts), count_layers(audience.weights),
+                      audience.predicted_weight > 0);
+  };
+  bool is_urgent = !report.views.empty();
+  for (const auto& [stream, audience] : change.streams) {
+    const auto previous_use = get_layer_use(stream);
+    demand_.add_stream_demand(stream, audience);
+    is_urgent |= get_layer_use(stream) != previous_use;
+    has_new_weights_ = true;
+  }
+  demand_.add_track_demand(change);
   for (const auto& [session, view] : report.views) {
     views_.erase(session);
     if (view) views_.emplace(session, *view);
@@ -133,7 +148,7 @@ void BrowserService::receive_report(TimePoint now, const LastHopReport& report) 
   for (const auto& [stream, audience] : change.streams) {
     if (demand_.streams.contains(stream) != sent_statuses_.contains(stream)) changed_streams_.insert(stream);
   }
-  if (!change.streams.empty() || !report.views.empty()) {
+  if (is_urgent) {
     are_bids_stale_ = true;
     are_subscriptions_stale_ = true;
   }
@@ -236,6 +251,7 @@ void BrowserService::update_last_hop(TimePoint now, Duration heartbeat_interval)
     sink_->send_input(UpstreamHeartbeat{heartbeat_interval, now + kHeartbeatLifetime});
     if (!context_.is_open_to_clients)
       sink_->send_input(UpstreamState{Topic::kGatewayRole, encode_message(GatewayRole{})});
+    if (std::exchange(has_new_weights_, false)) are_bids_stale_ = are_subscriptions_stale_ = true;
     send_private_sources();
     update_budget();
     for (const auto& [stream, audience] : demand_.streams) changed_streams_.insert(stream);

@@ -76,6 +76,7 @@ class BrowserService final : InProcessPeers {
 
   AudienceDemand demand_;
   std::map<PeerId, SessionView> views_;
+  bool has_new_weights_ = false;
   bool are_bids_stale_ = false;
   bool are_subscriptions_stale_ = false;
   bool has_requested_layout_ = false;

@@ -35,9 +35,13 @@ class LastHop::Implementation {
   friend class LastHop;
   using Timer = std::pair<TimePoint, PeerId>;
 
+  // A host makes several calls in a row for one session.
   ViewerSession* find_session(PeerId id) const {
+    if (id == found_id_) return found_session_;
     const auto entry = sessions_.find(id);
-    return entry == sessions_.end() ? nullptr : entry->second.get();
+    if (entry == sessions_.end()) return nullptr;
+    found_id_ = id;
+    return found_session_ = entry->second.get();
   }
   ViewerSession& get_session(PeerId id) const {
     ViewerSession* session = find_session(id);
@@ -46,6 +50,7 @@ class LastHop::Implementation {
   }
 
   void set_timer(ViewerSession& session, TimePoint time) {
+    session.due_time = time;
     if (time >= session.timer_time) return;
     session.timer_time = time;
     timers_.emplace(time, session.id);
@@ -53,9 +58,11 @@ class LastHop::Implementation {
 
   void examine_session(TimePoint now, ViewerSession& session) {
     if (session.is_view_stale) views_.update_view(now, session);
+    const bool is_batch_complete = std::exchange(session.is_batch_complete, false);
     if (session.is_ready) return;
     TimePoint due_time = now;
-    if (session.phase != SessionPhase::kEnded && session.is_stream()) due_time = sender_.get_due_time(now, session);
+    if (session.phase != SessionPhase::kEnded && session.is_stream() && !is_batch_complete)
+      due_time = sender_.get_due_time(now, session);
     if (session.phase != SessionPhase::kEnded && !session.is_stream() && !has_datagram_output(session)) return;
     if (due_time > now) return set_timer(session, due_time);
     session.is_ready = true;
@@ -82,8 +89,7 @@ class LastHop::Implementation {
     input_.update_location(now, session);
     input_.set_paused(session, now > session.link.model.get_oldest_send_time() + kPauseTimeout);
     // Padding would take from a limit that others share.
-    const bool may_probe =
-        session.link_demand.admitted_rate == session.link_admitted_rate && !context_.is_cpu_saturated;
+    const bool may_probe = session.link_demand.admitted_rate == session.link_admitted_rate && !context_.is_cpu_busy;
     if (session.link.budget.advance(now, session.link_demand, may_probe)) context_.mark_view_stale(session);
     if (session.link.budget.is_probing()) context_.mark_session_due(session);
     if (!session.request) return;
@@ -172,6 +178,9 @@ class LastHop::Implementation {
   std::vector<ViewerSession*> session_list_;
   // A session's earlier timer leaves its later one here, which is then ignored.
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
+  mutable PeerId found_id_ = PeerId::kNone;
+  mutable ViewerSession* found_session_ = nullptr;
+  size_t own_bid_count_ = 0;
   TimePoint poll_time_ = kDistantPast;
   std::vector<PeerId> ready_sessions_;
   std::vector<PeerId> taken_sessions_;
@@ -223,14 +232,15 @@ void LastHop::set_budget(TimePoint /*now*/, const LastHopBudget& budget) {
 void LastHop::record_cpu_load(TimePoint /*now*/, double busy_share) {
   Implementation& self = *implementation_;
   self.cpu_.record_load(busy_share, self.totals_.admitted_rate, self.totals_.requested_rate);
-  self.context_.is_cpu_saturated = self.cpu_.is_saturated();
+  self.context_.is_cpu_busy = self.cpu_.is_busy();
 }
 
 std::optional<SessionEndReason> LastHop::find_refusal() const {
   const Implementation& self = *implementation_;
   const LastHopConfig& config = self.context_.config;
   if (self.sessions_.size() >= config.max_session_count) return SessionEndReason::kSessionLimit;
-  if (!self.has_room(self.views_.get_cpu_limit(), self.cpu_.get_rate())) return SessionEndReason::kCpuFull;
+  if (self.cpu_.is_busy() && !self.has_room(self.views_.get_cpu_limit(), self.cpu_.get_rate()))
+    return SessionEndReason::kCpuFull;
   // A gateway's guests have no other server, so they share its budget by rank.
   if (config.is_edge && !self.has_room(self.views_.get_egress_limit(), self.budget_.egress_rate))
     return SessionEndReason::kEgressFull;
@@ -255,6 +265,9 @@ std::optional<SessionEndReason> LastHop::open_session(TimePoint now, PeerId sess
   added.id = session;
   added.config = std::move(config);
   added.address_location = location;
+  added.has_own_bid = !added.config.is_guest && location != AddressLocation::kOutside &&
+                      self.own_bid_count_ < self.context_.config.max_own_bid_count;
+  if (added.has_own_bid) ++self.own_bid_count_;
   added.open_time = now;
   added.tie_breaker = self.random_.draw_uniform();
   added.phase = added.is_stream() ? SessionPhase::kOpening : SessionPhase::kOpen;
@@ -283,9 +296,12 @@ void LastHop::close_session(TimePoint /*now*/, PeerId session) {
   Implementation& self = *implementation_;
   ViewerSession& closed = self.get_session(session);
   self.end_session(closed, SessionEndReason::kProtocolError);
+  if (closed.has_own_bid) --self.own_bid_count_;
   std::erase(self.context_.due_sessions, &closed);
   std::erase(self.session_list_, &closed);
   std::erase(self.ready_sessions_, session);
+  self.found_id_ = PeerId::kNone;
+  self.found_session_ = nullptr;
   self.sessions_.erase(session);
 }
 
@@ -295,12 +311,17 @@ TimePoint LastHop::advance(TimePoint now) {
     self.poll_time_ = now + kPollInterval;
     self.poll_sessions(now);
   }
-  for (; !self.timers_.empty() && self.timers_.top().first <= now; self.timers_.pop()) {
+  while (!self.timers_.empty() && self.timers_.top().first <= now) {
     const auto [time, id] = self.timers_.top();
+    self.timers_.pop();
     ViewerSession* session = self.find_session(id);
     if (session == nullptr || session->timer_time != time) continue;
     session->timer_time = kNever;
-    self.context_.mark_session_due(*session);
+    if (session->due_time > now) {
+      self.set_timer(*session, session->due_time);
+    } else {
+      self.context_.mark_session_due(*session);
+    }
   }
   for (ViewerSession* session : self.context_.due_sessions) {
     self.examine_session(now, *session);

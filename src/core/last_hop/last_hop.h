@@ -28,6 +28,9 @@ struct LastHopConfig {
   // A packet of a data track waits this long for other packets and frames, so that they share a write.
   Duration max_packet_hold_time{};
   size_t max_session_count = 16384;
+  // This many sessions that are no guests' and may be inside are reported in LastHopReport::views. They add nothing to
+  // the summed weights.
+  size_t max_own_bid_count = 0;
   uint64_t seed = 0;  // Must be secret if a session has SessionLocation::kByRoundTrip.
 };
 
@@ -45,8 +48,7 @@ struct ViewerSessionConfig {
   std::vector<SiteId> permitted_sites;  // Empty for every site. The host ends a session that expires or is revoked.
   std::string viewer_name;              // Only for SessionStatus.
   SocketAddress address;
-  bool is_guest = false;     // For the LocationRules.
-  bool has_own_bid = false;  // Its view is reported in LastHopReport::views, and adds nothing to the summed weights.
+  bool is_guest = false;
 };
 
 // Past a limit, all sessions lose their upper layers and then their low ranks together, and newcomers are refused.

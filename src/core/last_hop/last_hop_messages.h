@@ -92,13 +92,18 @@ struct AudienceDemand {
   int32_t catalog_count = 0;                     // Those that need the catalog of data tracks.
 
   void add_demand(const AudienceDemand& change);
+  // Adds all but change.streams.
+  void add_track_demand(const AudienceDemand& change);
   void add_stream_demand(StreamId stream, const StreamAudience& change, int factor = 1);
   [[nodiscard]] bool is_empty() const {
     return streams.empty() && data_tracks.empty() && data_patterns.empty() && layout_count == 0 && catalog_count == 0;
   }
 };
 
-// The view of a session with ViewerSessionConfig::has_own_bid.
+// Removes an entry that becomes 0.
+void add_track_count(std::map<DataTrackId, int32_t>& counts, const DataTrackId& track, int32_t change);
+
+// The view of a session that bids by itself; see LastHopConfig::max_own_bid_count.
 struct SessionView {
   ViewRequest request;                     // Only its ranking has streams that the session's access excludes.
   std::vector<StreamId> excluded_streams;  // Those of the ranking.

@@ -27,7 +27,7 @@ class LinkBudget {
  public:
   // Empty while it is unlimited.
   [[nodiscard]] std::optional<BitRate> get_rate() const { return rate_; }
-  // The link's rate when the budget was last set.
+  // The link's rate when the budget was last set, or 0 if it never was.
   [[nodiscard]] BitRate get_capacity() const { return capacity_; }
   // For LinkModel::set_pacing_limit.
   [[nodiscard]] std::optional<BitRate> get_pacing_limit() const;

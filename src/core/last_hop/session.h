@@ -63,6 +63,7 @@ struct StreamLink {
   bool has_sent_hello = false;
   bool has_checked_versions = false;
   TimePoint last_send_time = kDistantPast;
+  Duration mark_interval{};              // Of messages with frames, without pacing.
   TimePoint marker_time = kDistantPast;  // Of the newest paced message without frames or padding.
   bool is_move_due = false;
 
@@ -80,8 +81,13 @@ struct StreamLink {
 
 struct ViewerSession {
   // What each new frame touches.
-  bool is_due = false;    // It is in the list of the sessions to examine.
-  bool is_ready = false;  // The host knows that it has output.
+  // While the session's batch waits for this track, frames of others need no look at it until they exceed spare_size.
+  const CachedTrack* awaited_track = nullptr;
+  int64_t spare_size = 0;
+  bool awaits_acknowledgment = true;  // Otherwise an acknowledgment changes nothing before the next batch.
+  bool is_batch_complete = false;     // Probably, since awaited_track has had a frame.
+  bool is_due = false;                // It is in the list of the sessions to examine.
+  bool is_ready = false;              // The host knows that it has output.
   bool is_view_stale = false;
   bool is_paused = false;  // The viewer is silent, so the session has no demand.
   SessionPhase phase = SessionPhase::kOpening;
@@ -89,7 +95,8 @@ struct ViewerSession {
   std::bitset<static_cast<size_t>(SessionState::kCount)> due_states;
   std::vector<ViewEntry> entries;  // The ranking, then the retained streams.
   std::vector<DataSubscription> data_subscriptions;
-  TimePoint timer_time = kNever;
+  TimePoint timer_time = kNever;  // Of its entry in the queue of timers, which may precede due_time.
+  TimePoint due_time = kNever;
   Duration deadline{};
   LinkDemand link_demand;
   StreamLink link;
@@ -109,6 +116,7 @@ struct ViewerSession {
   BitRate base_rate;                                        // Of link_demand.admitted_rate, that of layer 0.
   AddressLocation address_location = AddressLocation::kOutside;
   uint64_t refusal_count = 0;
+  bool has_own_bid = false;
   bool needs_layout = false;
   std::optional<DataRequest> data_request;
   std::set<DataTrackId> data_tracks;  // These two are as reported.
@@ -134,6 +142,7 @@ struct ViewerSession {
 struct LastHopContext {
   // The session is examined for output in the next advance.
   void mark_session_due(ViewerSession& session) {
+    session.awaited_track = nullptr;
     if (!std::exchange(session.is_due, true)) due_sessions.push_back(&session);
   }
   // Its admission, statuses and demand are computed again before that.
@@ -162,7 +171,7 @@ struct LastHopContext {
   LastHopStatistics statistics;  // Only its totals.
   std::optional<UpstreamHeartbeat> heartbeat;
   std::optional<LocationRules> location_rules;
-  bool is_cpu_saturated = false;
+  bool is_cpu_busy = false;
 };
 
 }  // namespace viewcast

@@ -46,7 +46,7 @@ bool SessionInput::receive_acknowledgment(TimePoint now, ViewerSession& session,
   StreamLink& link = session.link;
   link.clock.add_sample(now, acknowledgment->send_time);
   session.phase = SessionPhase::kOpen;
-  context_.mark_session_due(session);
+  if (session.awaits_acknowledgment) context_.mark_session_due(session);
   if (acknowledgment->token == 0) return !link.clock.is_void();
   const auto delivery = link.model.record_acknowledgment(now, acknowledgment->token, acknowledgment->send_time);
   if (!delivery) return false;

@@ -25,15 +25,22 @@ constexpr size_t kMinPartSize = 1000;
 // While an acknowledgment is overdue by more, further frames would only age in a queue.
 constexpr Duration kMaxFrameOverdueTime = 40ms;
 constexpr Duration kMaxPacketOverdueTime = 1s;
-// Without pacing. The first is for messages with frames, because those measure the link.
-constexpr Duration kFrameMarkInterval = 100ms;
-constexpr Duration kMarkInterval = 190ms;
+// An acknowledgment costs a third as much as an instant. So without pacing, a message with frames is marked after half
+// of the time that frames have left, within these limits. The first one applies for a while after any pacing,
+// and for good once the link has been full, since an unnoticed dip fills its queue.
+constexpr Duration kMinMarkInterval = 100ms;
+constexpr Duration kMaxMarkInterval = 250ms;
+constexpr Duration kPacingMemory = 3s;
+// Other messages do not measure the link, so they are marked this much later.
+constexpr Duration kFramelessMarkDelay = 90ms;
+constexpr Duration kStandbyMarkInterval = 900ms;
 // A paced burst after this much silence starts with an empty message, whose arrival starts the burst's service time.
 constexpr Duration kMinIdleTime = 7ms;
 // Such a message also shows whether a backlog that the model sees is a longer route.
 constexpr Duration kMaxMarkerInterval = 50ms;
 // An edge's viewers move after a short silence.
 constexpr Duration kEdgeHeartbeatInterval = 100ms;
+constexpr int kHeartbeatSlotCount = 5;
 // The rest of the link's rate absorbs the variation of the frames' sizes.
 constexpr double kMaxUsableShare = 0.8;
 
@@ -65,7 +72,8 @@ bool is_marker_due(TimePoint now, const StreamLink& link, Duration backlog) {
 struct Survey {
   size_t frame_size = 0;
   TimePoint frontier = kNever;
-  TimePoint first_arrival_time = kNever;  // Of the frames that wait.
+  const CachedTrack* last_track = nullptr;  // Of those that the batch lacks, the one that is likely to arrive last.
+  TimePoint first_arrival_time = kNever;    // Of the frames that wait.
   TimePoint first_capture_time = kNever;
   TimePoint packet_arrival_time = kNever;
   Duration frame_delay{};  // From capture to here, of the slowest track that can be in time.
@@ -81,6 +89,9 @@ void survey_frames(TimePoint now, const ViewerSession& session, Duration period,
       const CachedTrack& track = entry.source->tracks.at(layer);
       if (track.newest_arrival_time > min_arrival_time && entry.is_ranked) {
         survey.frontier = std::min(survey.frontier, track.newest_capture_time);
+        if (track.newest_capture_time <= session.link.sent_frontier + (period / 2) &&
+            (survey.last_track == nullptr || track.newest_arrival_time >= survey.last_track->newest_arrival_time))
+          survey.last_track = &track;
         if (const Duration delay = track.arrival_delays.front(); delay < max_delay)
           survey.frame_delay = std::max(survey.frame_delay, delay);
       }
@@ -139,15 +150,20 @@ TimePoint StreamSender::get_heartbeat_time(TimePoint now, const ViewerSession& s
   // Each answer is a sample of LanEvidence.
   if (session.location == LocationState::kUndecided && link.model.get_oldest_send_time() == kNever)
     return link.last_send_time + kMinIdleTime;
-  if (!context_.heartbeat) {
-    const GatewayRole role{.is_active = context_.sources.is_active};
-    return link.last_send_time + (context_.config.is_edge ? kEdgeHeartbeatInterval : get_heartbeat_interval(role));
-  }
-  return now < context_.heartbeat->expiry_time ? link.last_send_time + context_.heartbeat->interval : kNever;
+  if (context_.heartbeat && now >= context_.heartbeat->expiry_time) return kNever;
+  const Duration own_interval = context_.config.is_edge
+                                    ? kEdgeHeartbeatInterval
+                                    : get_heartbeat_interval({.is_active = context_.sources.is_active});
+  const Duration interval = context_.heartbeat ? context_.heartbeat->interval : own_interval;
+  // Heartbeats fall on a grid, so that one wakeup of the loop sends many.
+  const TimePoint time = link.last_send_time + interval;
+  return time - (time.time_since_epoch() % (interval / kHeartbeatSlotCount));
 }
 
 StreamSender::Schedule StreamSender::make_schedule(TimePoint now, ViewerSession& session) const {
   const StreamLink& link = session.link;
+  session.awaited_track = nullptr;
+  session.awaits_acknowledgment = true;
   if (!link.has_sent_hello || session.phase == SessionPhase::kEnding) return {.control_time = now};
   if (session.phase != SessionPhase::kOpen || link.model.is_full()) return {};
   session.link.model.set_pacing_limit(link.budget.get_pacing_limit());
@@ -183,6 +199,22 @@ StreamSender::Schedule StreamSender::make_schedule(TimePoint now, ViewerSession&
       link.partial_frame || survey.frame_size > kMaxBatchSize ||
       std::max(schedule.backlog + transfer_time, link.model.get_queue_time()) > schedule.max_queue_delay;
   if (overdue_time > kMaxFrameOverdueTime) return schedule;
+  const bool was_paced = now < link.marker_time + kPacingMemory || link.budget.get_capacity() > BitRate();
+  session.link.mark_interval =
+      was_paced ? kMinMarkInterval : std::clamp(frame_time_left / 2, kMinMarkInterval, kMaxMarkInterval);
+  session.awaits_acknowledgment =
+      schedule.is_paced || !schedule.may_send_packets || session.location == LocationState::kUndecided;
+  const Duration max_hold_time = period * 3 / 2;
+  if (!schedule.is_paced && !link.is_batch_open && survey.last_track != nullptr &&
+      frame_time_left > max_hold_time + kHoldMargin + (schedule.max_queue_delay / 2)) {
+    // A batch that would need pacing does not wait.
+    const double unpaced_size =
+        link.model.get_pacing_rate().get_byte_count(schedule.max_queue_delay - schedule.backlog);
+    session.awaited_track = survey.last_track;
+    session.spare_size =
+        static_cast<int64_t>(std::min<double>(unpaced_size, kFullBatchSize)) - static_cast<int64_t>(survey.frame_size);
+    schedule.review_time = now + max_hold_time;
+  }
   const Duration part_time = get_part_time(schedule.max_queue_delay);
   const TimePoint room_time = now + schedule.backlog - (schedule.max_queue_delay - part_time);
   if (survey.frame_size == 0) {
@@ -203,15 +235,16 @@ StreamSender::Schedule StreamSender::make_schedule(TimePoint now, ViewerSession&
 
 TimePoint StreamSender::get_due_time(TimePoint now, ViewerSession& session) const {
   const Schedule schedule = make_schedule(now, session);
-  return std::min({schedule.control_time, schedule.frame_time, schedule.padding_time});
+  return std::min(schedule.get_send_time(), schedule.review_time);
 }
 
 std::optional<StreamMessage> StreamSender::take_message(TimePoint now, ViewerSession& session, TimePoint& due_time) {
   StreamLink& link = session.link;
   const Schedule schedule = make_schedule(now, session);
   const bool is_control_due = schedule.control_time <= now;
-  due_time = std::min({schedule.control_time, schedule.frame_time, schedule.padding_time});
+  due_time = std::min(schedule.get_send_time(), schedule.review_time);
   if (due_time > now) return std::nullopt;
+  session.awaited_track = nullptr;
   head_.clear();
   parts_.resize(1);
   body_size_ = 0;
@@ -287,7 +320,7 @@ void StreamSender::record_drop(TimePoint now, ViewerSession& session, ViewEntry&
   entry.cursors.at(layer).awaits_keyframe = true;
   ++context_.statistics.dropped_frame_count;
   // An event loop without CPU time is late by itself.
-  if (is_link_at_fault && !context_.is_cpu_saturated &&
+  if (is_link_at_fault && !context_.is_cpu_busy &&
       session.link.budget.record_drop(now, session.link.model, session.link_demand))
     context_.mark_view_stale(session);
 }
@@ -416,7 +449,9 @@ bool StreamSender::add_frame_part(TimePoint now, ViewerSession& session, Duratio
 
 StreamMessage StreamSender::finish_message(TimePoint now, ViewerSession& session, size_t header_offset, bool is_paced) {
   StreamLink& link = session.link;
-  const Duration mark_interval = body_size_ > 0 ? kFrameMarkInterval : kMarkInterval;
+  const Duration frameless_interval =
+      context_.sources.is_active ? link.mark_interval + kFramelessMarkDelay : kStandbyMarkInterval;
+  const Duration mark_interval = body_size_ > 0 ? link.mark_interval : frameless_interval;
   const bool is_marked = is_paced || session.location == LocationState::kUndecided ||
                          now >= link.model.get_last_mark_time() + mark_interval;
   const StreamHeader header{.clock_offset = link.clock.has_estimate() ? link.clock.get_offset(now) : Duration(),

@@ -17,7 +17,7 @@ class StreamSender {
  public:
   explicit StreamSender(LastHopContext& context) : context_(context), random_(context.config.seed) {}
 
-  // When the session next has a message, unless an input precedes that. May be kNever.
+  // When the session next has a message or needs this call, unless an input precedes that. May be kNever.
   TimePoint get_due_time(TimePoint now, ViewerSession& session) const;
   // The result is valid until the next call, and while the SourceTable is unchanged. Without a result,
   // due_time is as from get_due_time.
@@ -28,12 +28,15 @@ class StreamSender {
     TimePoint control_time = kNever;  // For states, packets and heartbeats.
     TimePoint frame_time = kNever;
     TimePoint padding_time = kNever;
-    TimePoint frontier = kNever;  // The oldest of the flowing tracks' newest captures.
-    size_t frame_size = 0;        // Of all frames that wait.
+    TimePoint review_time = kNever;  // For the frames that arrive unnoticed while the session awaits one track.
+    TimePoint frontier = kNever;     // The oldest of the flowing tracks' newest captures.
+    size_t frame_size = 0;           // Of all frames that wait.
     Duration backlog{};
     Duration max_queue_delay{};
     bool is_paced = false;
     bool may_send_packets = false;
+
+    [[nodiscard]] TimePoint get_send_time() const { return std::min({control_time, frame_time, padding_time}); }
   };
   struct Candidate {
     ViewEntry* entry = nullptr;
@@ -41,6 +44,7 @@ class StreamSender {
     const FrameLog::Entry* frame = nullptr;
   };
 
+  // Also sets what the session awaits.
   [[nodiscard]] Schedule make_schedule(TimePoint now, ViewerSession& session) const;
   [[nodiscard]] TimePoint get_heartbeat_time(TimePoint now, const ViewerSession& session) const;
 

@@ -17,9 +17,7 @@ bool is_valid_pattern(const DataTrackId& pattern) {
 void report_change(std::set<DataTrackId>& reported, std::set<DataTrackId> current,
                    std::map<DataTrackId, int32_t>& counts) {
   for (const auto& [tracks, change] : {std::pair(&reported, -1), std::pair(&current, 1)}) {
-    for (const DataTrackId& track : *tracks) {
-      if ((counts[track] += change) == 0) counts.erase(track);
-    }
+    for (const DataTrackId& track : *tracks) add_track_count(counts, track, change);
   }
   reported = std::move(current);
 }

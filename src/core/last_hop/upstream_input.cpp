@@ -18,8 +18,16 @@ struct InputVisitor {
   void operator()(const SharedFramePointer& frame) const {
     const StreamSource* source = context.sources.add_frame(now, frame);
     if (source == nullptr) return;
+    const uint8_t layer = frame->info.track.layer;
+    const CachedTrack* track = &source->tracks.at(layer);
+    const auto size = static_cast<int64_t>(frame->record.size());
     for (const StreamSource::Listener& listener : source->listeners) {
-      if (frame->info.track.layer < listener.layer_count) context.mark_session_due(*listener.session);
+      if (layer >= listener.layer_count) continue;
+      ViewerSession& session = *listener.session;
+      session.spare_size -= size;
+      if (session.awaited_track != nullptr && session.awaited_track != track && session.spare_size > 0) continue;
+      session.is_batch_complete |= session.awaited_track != nullptr;
+      context.mark_session_due(session);
     }
   }
 

@@ -216,8 +216,7 @@ LayerStatus ViewService::restrict_layer(TimePoint now, const ViewerSession& sess
     status.detail = make_link_detail();
   if (layer >= entry.egress_limit) return refuse_layer(StreamState::kNoBandwidth, egress_refusal_);
   if (layer >= entry.cpu_limit)
-    return refuse_layer(StreamState::kNoBandwidth,
-                        RefusalDetail::make_no_frames(upstream.stream.site, context_.site, {}));
+    return refuse_layer(StreamState::kNoBandwidth, RefusalDetail::make_cpu_full(context_.site));
   return status;
 }
 
@@ -294,7 +293,7 @@ void ViewService::update_subscriptions(ViewerSession& session) {
 
 void ViewService::update_demand(ViewerSession& session) {
   std::vector<std::pair<StreamId, StreamAudience>> demand;
-  const int64_t first_weight = session.config.has_own_bid ? 0 : kFirstRankWeight;
+  const int64_t first_weight = session.has_own_bid ? 0 : kFirstRankWeight;
   for (const ViewEntry& entry : session.entries) {
     if (entry.requested_count == 0) continue;
     StreamAudience& audience = demand.emplace_back(entry.source->status.stream, StreamAudience{}).second;
@@ -313,7 +312,7 @@ void ViewService::update_demand(ViewerSession& session) {
       demand.emplace_back(stream, StreamAudience{.listing_count = 1, .predicted_weight = predicted_weight});
     }
   }
-  if (session.config.has_own_bid) report_own_view(session);
+  if (session.has_own_bid) report_own_view(session);
   if (demand == session.demand) return;
   for (const auto& [stream, audience] : demand) context_.report.demand_change.add_stream_demand(stream, audience);
   for (const auto& [stream, audience] : std::exchange(session.demand, std::move(demand)))

@@ -13,6 +13,7 @@ GatewayBrowsers::GatewayBrowsers(EventLoop& loop, const GatewayThread& thread, c
             .server_index = gateway.index,
             .site_urls = std::move(site_urls),
             .max_session_count = kMaxSessionCount,
+            .max_own_bid_count = kMaxOwnBidCount,
             .seed = generate_seed()},
            [thread](LastHopReport report) {
              thread.host.post_task([&gateway = thread.gateway, report = std::move(report)](TimePoint now) {
@@ -89,11 +90,7 @@ std::unique_ptr<WebSocketHandler> GatewayBrowsers::open_session(const Credential
                              .is_guest = is_guest || identity.limits != ViewerLimits{}};
   for (const std::string& site_name : identity.limits.site_names)
     config.permitted_sites.push_back(make_site_id(site_name));
-  config.has_own_bid = !config.is_guest && own_bid_counter_.use_count() <= kMaxOwnBidCount;
-  auto has_access = [access, counter = config.has_own_bid ? own_bid_counter_ : nullptr] {
-    return access->is_valid.load();
-  };
-  return hub_.open_session(std::move(config), std::move(notify), std::move(has_access));
+  return hub_.open_session(std::move(config), std::move(notify), [access] { return access->is_valid.load(); });
 }
 
 }  // namespace viewcast

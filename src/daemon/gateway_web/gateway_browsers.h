@@ -25,7 +25,7 @@ class GatewayBrowsers final : LastHopSink {
  public:
   static constexpr size_t kMaxSessionCount = 4096;
   // Further browsers of the studio share the guests' bid.
-  static constexpr long kMaxOwnBidCount = 64;
+  static constexpr size_t kMaxOwnBidCount = 64;
   // The status lists the oldest sessions.
   static constexpr size_t kMaxListedSessionCount = 256;
 
@@ -61,7 +61,6 @@ class GatewayBrowsers final : LastHopSink {
 
   GatewayThread thread_;
   ViewerHub hub_;
-  std::shared_ptr<int> own_bid_counter_ = std::make_shared<int>();  // Each session with its own bid shares it.
   IntervalTimer poll_timer_{100ms};
   IntervalTimer listing_timer_{400ms};
   std::atomic<bool> is_status_pending_ = false;

@@ -83,7 +83,7 @@ class BrowserServiceTest : public testing::Test, LastHopSink {
   void send_input(LastHopInput input) override { last_hop_.receive_input(node_.get_time(), input); }
   void set_budget(const LastHopBudget& budget) override { last_hop_.set_budget(node_.get_time(), budget); }
 
-  LastHop last_hop_{{.site_name = "site0"}};
+  LastHop last_hop_{{.site_name = "site0", .max_own_bid_count = 1}};
   std::map<PeerId, RecordedSession> sessions_;
   GatewayNetwork network_;
   GatewayNode& node_ = network_.start_gateway(0, make_studio_config());
@@ -91,8 +91,8 @@ class BrowserServiceTest : public testing::Test, LastHopSink {
 };
 
 TEST_F(BrowserServiceTest, EachKindOfBidBringsARemoteStreamAndTheGatewayListsTheBrowser) {
-  for (const bool has_own_bid : {false, true}) {
-    RecordedSession& browser = add_browser({.viewer_name = "wall", .address = kStudioHost, .has_own_bid = has_own_bid});
+  for (const SocketAddress& address : {kPublicHost, kStudioHost}) {
+    RecordedSession& browser = add_browser({.viewer_name = "wall", .address = address});
     publish_frames(2 * kFrameCount);
     publish_frames();
     EXPECT_THAT(browser.get_counts(), ElementsAre(kFrameCount, kFrameCount));

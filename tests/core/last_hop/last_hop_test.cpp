@@ -22,11 +22,22 @@ TEST(LastHop, SendsAnInstantAsOneMessageAlthoughItsFramesArriveApart) {
   for (size_t index = 0; index < 4; ++index) options.cameras[index].delay = 20ms + (index * 47ms);
   Show show(options);
   ShowViewer& viewer = show.add_viewer();
-  show.measure(2s, kCountedTime);
+  show.measure(12s, kCountedTime);
   for (const uint16_t index : {0, 1, 2, 3}) EXPECT_GE(viewer.counts.frames[index][1], kFrameCount);
   EXPECT_EQ(viewer.counts.message_count, 60);
   EXPECT_EQ(viewer.counts.acknowledgment_count, 30);
   // The slowest camera's frames wait for nothing.
+  EXPECT_LE(viewer.counts.max_latency, options.cameras[3].delay + 5ms);
+}
+
+TEST(LastHop, AViewerWithAmpleTimeAcknowledgesEveryFourthInstant) {
+  ShowOptions options{.deadline = 600ms};
+  for (size_t index = 0; index < 4; ++index) options.cameras[index].delay = 20ms + (index * 17ms);
+  Show show(options);
+  const ShowViewer& viewer = show.add_viewer();
+  show.measure(5s, kCountedTime);
+  EXPECT_EQ(viewer.counts.message_count, 60);
+  EXPECT_EQ(viewer.counts.acknowledgment_count, 15);
   EXPECT_LE(viewer.counts.max_latency, options.cameras[3].delay + 5ms);
 }
 
@@ -171,6 +182,7 @@ TEST(LastHopPrivacy, APrivateAddressIsInsideOnlyWithTheRoundTripOfALanAndNoGuest
   show.add_viewer({}, kPartialFrames, remote);
   const auto list_inside = [&] {
     std::vector<bool> results;
+    results.reserve(show.viewers.size());
     for (const auto& viewer : show.viewers) results.push_back(viewer->counts.instant_count > 0);
     return results;
   };
@@ -259,7 +271,7 @@ TEST(LastHopBudget, ALackOfCpuTimeShedsUpperLayersAndThenRefusesNewcomers) {
   run_with_cpu_model(show, kCountedTime);
   for (const auto& viewer : show.viewers) {
     EXPECT_THAT(viewer->counts.frames[3], ElementsAre(Ge(kFrameCount), 0, 0, 0));
-    EXPECT_EQ(viewer->get_cause(3), RefusalCause::kNoFrames);
+    EXPECT_EQ(viewer->get_cause(3), RefusalCause::kCpuFull);
   }
   while (!show.last_hop.find_refusal() && show.viewers.size() < 36) show.add_viewer();
   run_with_cpu_model(show, 8s);

@@ -28,7 +28,8 @@ class ModelledLink {
   explicit ModelledLink(LinkOptions options) : options_(std::move(options)) {}
 
   void send_downstream(Duration time, ByteVector message) {
-    const auto size = static_cast<double>(message.size() + (kHeaderSize * (1 + (message.size() / kSegmentSize))));
+    const size_t segment_count = 1 + (message.size() / kSegmentSize);
+    const auto size = static_cast<double>(message.size() + (kHeaderSize * segment_count));
     const Duration start_time = std::max(idle_time_, time);
     const BitRate rate = BitRate::from_mbps(options_.get_mbps(start_time));
     token_size_ = std::min(options_.burst_size, token_size_ + rate.get_byte_count(start_time - idle_time_));

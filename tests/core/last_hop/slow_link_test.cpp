@@ -204,14 +204,31 @@ TEST(AmpleLink, AStallOfThePageRefusesNothing) {
 }
 
 TEST(UnsteadyLink, ADipCostsOneShortGapAndEveryLayerReturns) {
-  LinkOptions link = make_link(20, 20ms);
-  link.get_mbps = [](Duration time) { return time > 6s && time < 9s ? 1.5 : 20; };
-  Show show({.deadline = 600ms});
-  ShowViewer& viewer = show.add_viewer(link);
-  show.measure(3s, 10s);
-  EXPECT_LT(viewer.counts.max_gap, 500ms);
-  show.measure(0s, kCountedTime);
-  EXPECT_GE(viewer.counts.frames[3][1], kFrameCount);
+  for (const double mbps : {1.5, 2.5}) {
+    for (const Duration start_time : {8000ms, 8070ms, 8140ms, 8210ms}) {
+      LinkOptions link = make_link(20, 20ms);
+      link.get_mbps = [=](Duration time) { return time > start_time && time < 11s ? mbps : 20; };
+      Show show({.cameras = std::vector<CameraOptions>(4, {.delay = 100ms}), .deadline = 600ms});
+      ShowViewer& viewer = show.add_viewer(link);
+      show.measure(5s, 11s);
+      EXPECT_LT(viewer.counts.max_gap, 500ms) << mbps << " Mbps from " << start_time.count();
+      show.measure(0s, 30 * kPeriod);
+      EXPECT_GE(viewer.counts.frames[3][1], 29) << mbps << " Mbps from " << start_time.count();
+    }
+  }
+}
+
+TEST(UnsteadyLink, ALinkThatHasDippedBeforeIsWatchedMoreClosely) {
+  for (const Duration start_time : {18000ms, 18070ms, 18140ms, 18210ms}) {
+    LinkOptions link = make_link(20, 20ms);
+    link.get_mbps = [=](Duration time) { return (time > 8s && time < 10s) || time > start_time ? 0.8 : 20; };
+    Show show({.cameras = std::vector<CameraOptions>(4, {.delay = 100ms}), .deadline = 600ms});
+    ShowViewer& viewer = show.add_viewer(link);
+    show.measure(5s, 10s);
+    EXPECT_LT(viewer.counts.max_gap, 1200ms);
+    show.measure(0s, 6s);
+    EXPECT_LT(viewer.counts.max_gap, 700ms) << start_time.count();
+  }
 }
 
 }  // namespace
