@@ -252,10 +252,16 @@ bool is_site_down(const Scenario& scenario, size_t site_index, Duration time) {
   return down_count >= scenario.sites[site_index].gateway_count;
 }
 
+// A second process may publish the stream meanwhile.
 bool is_camera_down(const Scenario& scenario, std::string_view stream_name, Duration time) {
-  return has_event_during(scenario, {time, time}, [&](size_t index) {
+  const auto is_camera_fault = [&](size_t index) {
     return is_event_of_stream<CameraFault>(scenario.events[index], stream_name);
-  });
+  };
+  const auto is_duplicate = [&](size_t index) {
+    return is_event_of_stream<DuplicateCamera>(scenario.events[index], stream_name);
+  };
+  return has_event_during(scenario, {time, time}, is_camera_fault) &&
+         !has_event_during(scenario, {time, time}, is_duplicate);
 }
 
 bool is_camera_interrupted(const Scenario& scenario, std::string_view stream_name, Duration time) {
