@@ -1,11 +1,12 @@
 // Prints what a viewer receives in front of another studio's stage. A gateway serves this page at /example.
-import { decodePointCloud, Viewer, type Frame, type ViewerEvent } from "viewcast";
+import { decodePointCloud, Viewer, type Frame, type SiteLayout, type ViewerEvent } from "viewcast";
 
 // In a page that another server hosts, put a gateway's URL here, and the page's origin in its http.allowed_origins.
 const GATEWAY_URL = location.origin;
 
 const output = document.getElementById("output") as HTMLElement;
 const log = document.getElementById("log") as HTMLElement;
+let layout: SiteLayout[] = [];
 let lastInstantTimeMs = -Infinity;
 
 function printMessage(message: unknown): void {
@@ -22,7 +23,9 @@ function takeToken(): string | undefined {
 
 async function describeFrame(frame: Frame): Promise<string> {
   const ageMs = performance.now() - frame.captureTimeMs;
-  const cloud = await decodePointCloud(frame);
+  // The layout places the studio in the shared space.
+  const site = layout.find(({ name }) => frame.stream.startsWith(`${name}/`));
+  const cloud = await decodePointCloud(frame, site);
   return `${frame.stream}: ${cloud.positions.length / 3} points, ${ageMs.toFixed(0)} ms after capture`;
 }
 
@@ -37,7 +40,8 @@ function handleEvent(event: ViewerEvent): void {
 
 function lookAtStage(viewer: Viewer): void {
   const { siteName, gateways } = viewer.getStatus();
-  const sites = viewer.getLayout().filter(({ cameras }) => cameras.length > 0);
+  layout = viewer.getLayout();
+  const sites = layout.filter(({ cameras }) => cameras.length > 0);
   const site = sites.find(({ name }) => name !== siteName) ?? sites[0];
   if (gateways.length === 0 || !site) {
     output.textContent = gateways.length === 0 ? "Reconnecting" : "No studio has cameras yet";

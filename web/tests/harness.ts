@@ -129,11 +129,15 @@ function findProgram(name: string): string {
   return execFileSync("sh", ["-c", `command -v ${name}`], { encoding: "utf8" }).trim();
 }
 
-export function launchBrowser(environment: NodeJS.ProcessEnv = {}): Promise<Browser> {
+export function launchBrowser(environment: NodeJS.ProcessEnv = {}, chromiumArguments: string[] = []): Promise<Browser> {
   const env = { ...process.env, ...environment };
   return IS_FIREFOX
     ? firefox.launch({ channel: "moz-firefox", executablePath: findProgram("firefox-esr"), env })
-    : chromium.launch({ executablePath: findProgram("chromium"), args: ["--enable-unsafe-swiftshader"], env });
+    : chromium.launch({
+        executablePath: findProgram("chromium"),
+        args: ["--enable-unsafe-swiftshader", ...chromiumArguments],
+        env,
+      });
 }
 
 /** `errors` collects uncaught exceptions and console errors, such as violations of the content security policy. */

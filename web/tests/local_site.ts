@@ -36,9 +36,9 @@ export class LocalSite {
     return execFileSync(resolve(EXECUTABLE), command.split(" "), { cwd: this.directory, encoding: "utf8" });
   }
 
-  /** Returns the URL of its pages. */
-  async startGateway(): Promise<string> {
-    writeFileSync(`${this.directory}/gateway.toml`, GATEWAY_FILE);
+  /** Returns the URL of its pages. `editFile` receives the text of the gateway file. */
+  async startGateway(editFile = (text: string) => text): Promise<string> {
+    writeFileSync(`${this.directory}/gateway.toml`, editFile(GATEWAY_FILE));
     this.#startCommand("gateway gateway.toml");
     const findUrl = () => /http:\/\/[\d.:]+/.exec(this.#log)?.[0];
     await waitUntil("the gateway listens", () => Promise.resolve(findUrl() !== undefined));
@@ -48,15 +48,33 @@ export class LocalSite {
   /** Sends mono samples as the track home/music. */
   startAudioSender(samples: Int16Array): ChildProcess {
     writeFileSync(`${this.directory}/samples`, samples);
-    const address = /listens on ([\d.:]+)/.exec(this.#log)?.[1];
     const credential = "space/credentials/home/track-music.pem";
     return this.#startCommand(
-      `audio send --gateway ${address} --credential ${credential} --input samples --channels 1`,
+      `audio send --gateway ${this.#getAddress()} --credential ${credential} --input samples --channels 1`,
     );
   }
 
+  /** Films a figure as home/0, which the gateway file must list. */
+  startFigureCamera(): void {
+    this.runCommand("credential issue space camera home/0");
+    const credential = "space/credentials/home/camera-0.pem";
+    this.#startCommand(
+      `camera --figure --layout gateway.toml --gateway ${this.#getAddress()} --credential ${credential}`,
+    );
+  }
+
+  #getAddress(): string {
+    return /listens on ([\d.:]+)/.exec(this.#log)?.[1] ?? "";
+  }
+
   #startCommand(command: string): ChildProcess {
-    const child = spawn(resolve(EXECUTABLE), command.split(" "), { cwd: this.directory });
+    return this.startProgram(resolve(EXECUTABLE), command);
+  }
+
+  /** It runs in the directory, which is also its home for state. */
+  startProgram(program: string, argumentText: string): ChildProcess {
+    const env = { ...process.env, XDG_CONFIG_HOME: this.directory, XDG_DATA_HOME: this.directory };
+    const child = spawn(program, argumentText.split(" "), { cwd: this.directory, env });
     child.stderr.on("data", (text: Buffer) => (this.#log += text.toString()));
     this.#exits.set(child, once(child, "exit"));
     return child;

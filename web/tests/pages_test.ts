@@ -82,7 +82,7 @@ void describe("a running space", () => {
         viewer.setRanking(["away/1"]);
         while (payloads[0] === undefined) await new Promise((resolve) => setTimeout(resolve, 50));
         const payload = payloads[0];
-        const { positions } = await decodePointCloud(payload);
+        const { positions } = await decodePointCloud(payload, { stage: [0, 0, -4], stageYawRadians: 0 });
         const getRange = (axis: number) => {
           const values = positions.filter((_, index) => index % 3 === axis);
           return [Math.min(...values), Math.max(...values)];

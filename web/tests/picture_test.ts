@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { beforeEach, describe, test } from "node:test";
 import type { Position, Viewpoint } from "viewcast";
+import { readMiddleRow } from "./canvas_pixels.js";
 import { emulateHeadset } from "./emulated_headset.js";
 import { waitUntil } from "./harness.js";
 import {
@@ -28,31 +29,17 @@ const RED_SQUARE: MockImage = { ...WHITE_SQUARE, color: [255, 0, 0] };
 // Further from the middle grey of the background than any scenery is.
 const SATURATED_LEVEL = 200;
 
-// Runs in the page. Returns the middle row of the next rendering, whose buffer is valid only until its task ends.
-function readMiddleRow(): Promise<number[]> {
-  const canvas = document.getElementById("scene") as HTMLCanvasElement;
-  canvas.removeAttribute("aria-label");
-  return new Promise((resolve) =>
-    new MutationObserver((_records, observer) => {
-      observer.disconnect();
-      const copy = Object.assign(document.createElement("canvas"), { width: canvas.width, height: 1 });
-      const context = copy.getContext("2d") as CanvasRenderingContext2D;
-      context.drawImage(canvas, 0, -Math.floor(canvas.height / 2));
-      resolve([...context.getImageData(0, 0, canvas.width, 1).data]);
-    }).observe(canvas, { attributeFilter: ["aria-label"] }),
-  );
-}
-
 /** Returns the runs of the picture's middle row from left to right, such as ".R." for red between scenery. */
 async function renderImages(images: Record<string, MockImage>): Promise<{ runs: string; row: string }> {
   await finishDecode(images);
-  const bytes = await page.evaluate(readMiddleRow);
-  const row = Array.from({ length: bytes.length / 4 }, (_, x) => {
-    const [red = 0, green = 0, blue = 0] = bytes.slice(4 * x);
-    if (Math.max(red, green, blue) < 255 - SATURATED_LEVEL) return "K";
-    if (green > 255 - SATURATED_LEVEL) return ".";
-    return red > SATURATED_LEVEL ? "R" : blue > SATURATED_LEVEL ? "B" : "";
-  }).join("");
+  const pixels = await page.evaluate(readMiddleRow);
+  const row = pixels
+    .map(([red = 0, green = 0, blue = 0]) => {
+      if (Math.max(red, green, blue) < 255 - SATURATED_LEVEL) return "K";
+      if (green > 255 - SATURATED_LEVEL) return ".";
+      return red > SATURATED_LEVEL ? "R" : blue > SATURATED_LEVEL ? "B" : "";
+    })
+    .join("");
   return { runs: row.replace(/(.)\1+/g, "$1"), row };
 }
 
@@ -150,9 +137,9 @@ void describe("the viewer page's picture", () => {
     ] as const) {
       await showStudio(FRONT_VIEW + query, { ...STUDIO, cameras: [camera] });
       await sendEvent({ type: "stream_status", stream: "lon/0", state: "refused", reason: "offline" });
-      const bytes = await page.evaluate(readMiddleRow);
+      const pixels = await page.evaluate(readMiddleRow);
       assert.equal(
-        bytes.some((value, index) => Math.abs(value - (bytes[index % 4] ?? 0)) > 25),
+        pixels.some(([red = 0]) => Math.abs(red - (pixels[0]?.[0] ?? 0)) > 25),
         expected,
       );
     }

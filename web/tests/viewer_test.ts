@@ -1,15 +1,22 @@
 // The viewer page as dancers and technicians use it. Each test waits for a condition, and the long deadline keeps a slow
 // machine from losing frames.
 import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
 import { after, before, describe, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
 import { IS_FIREFOX, launchBrowser, makeScenario, openPage, TestbedRun, waitUntil } from "./harness.js";
+import { readMiddleRow } from "./canvas_pixels.js";
 import { emulateHeadset } from "./emulated_headset.js";
 
 declare const headset: import("iwer").XRDevice;
 
 function waitForDancer(page: Page, siteName: string): Promise<void> {
   return page.getByLabel(`Stages in view: ${siteName}`, { exact: true }).waitFor();
+}
+
+// The scenery is grey, and camera icons are above the middle row.
+function isSaturated(pixel: number[]): boolean {
+  return Math.max(...pixel) - Math.min(...pixel) > 80;
 }
 
 function getPose(page: Page): number[] {
@@ -193,6 +200,28 @@ void describe("the viewer page", () => {
         for (const gateway of ["home-0", "home-1"]) run.signalGateway(gateway, "SIGCONT");
       }
       await waitForDancer(page, "away");
+    }));
+
+  void test("a reload moves a stage with its dancer and its ranking, while the page and the cameras run", () =>
+    visitPage("?view=0,1.5,-14,0,1,-20&panels=details&ranker=contribution", async (page) => {
+      const editStage = (from: string, to: string) => {
+        for (const gateway of ["away-0", "away-1"]) {
+          const path = `${run.directory}/deployment/gateway-${gateway}.toml`;
+          writeFileSync(path, readFileSync(path, "utf8").replace(from, to));
+          run.signalGateway(gateway, "SIGHUP");
+        }
+      };
+      const [original, moved] = ["stage = [0, 0, -4]", "stage = [0, 0, -20]"];
+      const waitForBestStream = (stream: string) => page.locator("#ranking li", { hasText: `1${stream}` }).waitFor();
+      await page.getByRole("button", { name: "away" }).waitFor();
+      await waitForDancer(page, "none");
+      editStage(original, moved);
+      await waitForBestStream("away/1");
+      await waitUntil("the dancer is drawn there", async () => (await page.evaluate(readMiddleRow)).some(isSaturated));
+      editStage(moved, `${moved}\nstage_yaw_deg = 180`);
+      await waitForBestStream("away/3");
+      editStage(`${moved}\nstage_yaw_deg = 180`, original);
+      await waitForDancer(page, "none");
     }));
 
   // The remaining tests take gateways down for good.

@@ -2,6 +2,8 @@
 // about +Y by the stage's yaw, then a translation to the stage.
 #pragma once
 
+#include <utility>
+
 #include "core/view/vector_math.h"
 #include "core/wire/client_messages.h"
 
@@ -25,6 +27,18 @@ inline SiteLayout place_site(SiteLayout site) {
     camera.orientation = (get_stage_rotation(site) * geometry::Quaternion::from_array(camera.orientation)).to_array();
   }
   for (auto& position : site.dancer_positions) position = place_position(site, position);
+  return site;
+}
+
+// The inverse of place_site.
+inline SiteLayout make_stage_relative(SiteLayout site) {
+  const geometry::Quaternion rotation = get_stage_rotation(site).get_inverse();
+  const geometry::Vector offset = rotation.rotate_vector(geometry::Vector::from_array(site.stage) * -1);
+  const auto stage = std::exchange(site.stage, offset.to_array());
+  site.stage_yaw_radians *= -1;
+  site = place_site(std::move(site));
+  site.stage = stage;
+  site.stage_yaw_radians *= -1;
   return site;
 }
 

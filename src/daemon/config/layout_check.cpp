@@ -60,9 +60,11 @@ std::optional<LayoutProblem> find_layout_problem(const SiteLayout& layout) {
     description += fmt::format("; these cameras face away from the stage or are over {} m from it: {}",
                                kDepthCameraRangeM, fmt::join(misplaced_indexes, ", "));
   }
-  return LayoutProblem{description, fmt::format("poses are in the shared space: correct the stage, or repeat the "
-                                                "calibration import with --stage {}",
-                                                fmt::join(layout.stage, " "))};
+  return LayoutProblem{
+      description,
+      fmt::format("poses without relative_to = \"stage\" are in the shared space: correct the stage, or repeat the "
+                  "calibration import with --stage {}",
+                  fmt::join(layout.stage, " "))};
 }
 
 }  // namespace viewcast

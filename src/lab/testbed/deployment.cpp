@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/view/stage_placement.h"
 #include "lab/history/history_files.h"
 #include "lab/scenario/gateway_setup.h"
 #include "lab/scenario/scenario_file.h"
@@ -108,6 +109,7 @@ class DeploymentWriter {
         .listen_address = gateway.listen_address,
         .credential_file = fs::path(stem + ".pem").filename(),
         .state_directory = fs::path(stem + "-state").filename()};
+    file.stage_relative_layout = make_stage_relative(file.gateway.layout);
     if (const auto error_ms = scenario_.sites[gateway.site_index].wall_clock_error_ms) {
       file.time.wall_clock_error = from_milliseconds(*error_ms);
     }

@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "core/base/error.h"
+#include "core/view/stage_placement.h"
+#include "core/wire/dancer_messages.h"
 #include "daemon/config/gateway_file.h"
 #include "lab/scenario/gateway_setup.h"
 #include "platform/security/credential.h"
@@ -20,13 +22,20 @@ namespace {
 constexpr size_t kMinPaddingSize = 16;
 constexpr size_t kLayerCount = 3;
 
+// A figure's payloads and positions are in its studio's coordinates, so that they move with the stage.
+SiteLayout make_studio(const SiteLayout& site) {
+  SiteLayout studio = make_stage_relative(site);
+  studio.stage = {};
+  studio.stage_yaw_radians = 0;
+  return studio;
+}
+
 // Does nothing without ClientOptions::dancer_credential_file.
 class DancerPublisher {
  public:
   DancerPublisher(const ClientOptions& options, SiteLayout site) : site_(std::move(site)) {
     if (options.dancer_credential_file.empty()) return;
-    const auto bit_count =
-        static_cast<uint32_t>(8 * sizeof site_.stage * move_dancers(site_, 0).dancer_positions.size());
+    const auto bit_count = static_cast<uint32_t>(8 * encode_positions(0s).size());
     client_.emplace(ConnectionOptions{options.gateway_addresses, options.dancer_credential_file},
                     viewcast_track_client_options{.bits_per_second = bit_count * kMessagesPerSecond,
                                                   .messages_per_second = kMessagesPerSecond});
@@ -35,14 +44,22 @@ class DancerPublisher {
   void publish_positions(Duration dance_time) {
     if (!client_ || client_->get_time_us() < next_time_us_) return;
     next_time_us_ = client_->get_time_us() + (1'000'000 / kMessagesPerSecond);
-    const SiteLayout site = move_dancers(site_, to_seconds(dance_time));
+    const ByteVector payload = encode_positions(dance_time);
     // A camera goes on filming while its uplink has no room for the track.
-    viewcast_track_client_publish_message(client_->get_handle(), site.dancer_positions.data(),
-                                          std::span(site.dancer_positions).size_bytes(), client_->get_time_us());
+    viewcast_track_client_publish_message(client_->get_handle(), payload.data(), payload.size(),
+                                          client_->get_time_us());
   }
 
  private:
   static constexpr uint32_t kMessagesPerSecond = 5;
+
+  [[nodiscard]] ByteVector encode_positions(Duration dance_time) const {
+    const DancerPositions positions = move_dancers(site_, to_seconds(dance_time)).dancer_positions;
+    ByteVector payload(kStageDancerTag.begin(), kStageDancerTag.end());
+    std::ranges::transform(std::as_bytes(std::span(positions)), std::back_inserter(payload),
+                           [](std::byte value) { return std::to_integer<uint8_t>(value); });
+    return payload;
+  }
 
   SiteLayout site_;
   std::optional<TrackClient> client_;
@@ -94,13 +111,13 @@ PayloadSourceFactory make_figure_factory(const ClientOptions& options, int image
   return [options, image_height](const scenario::Scenario& scenario, const std::string& stream_name) {
     const scenario::Site& site = scenario.sites.at(scenario.find_source_site(stream_name).value());
     return std::make_unique<FigureSource>(
-        options, scenario::make_site_layout(site), parse_stream_name(stream_name).value().camera_index,
+        options, make_studio(scenario::make_site_layout(site)), parse_stream_name(stream_name).value().camera_index,
         scenario.stream.list_layers().size(), image_height, scenario::derive_seed(scenario, "padding " + stream_name));
   };
 }
 
 void run_figure_camera(const ClientOptions& options, const std::filesystem::path& gateway_file, int image_height) {
-  const SiteLayout site = load_gateway_file(gateway_file).gateway.layout;
+  const SiteLayout site = make_studio(load_gateway_file(gateway_file).gateway.layout);
   const Identity identity = Credential::load_file(options.credential_file).get_identity();
   const auto layout = std::ranges::find(site.cameras, identity.index, &CameraLayout::camera_index);
   if (identity.role != Role::kCamera || identity.get_site_id() != make_site_id(site.site_name) ||

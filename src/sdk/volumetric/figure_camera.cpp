@@ -7,7 +7,7 @@ namespace viewcast {
 namespace {
 
 constexpr float kDepthUnitMeters = 0.001F;
-constexpr rgbd::PoseSpace kPoseSpace = rgbd::PoseSpace::kShared;
+constexpr rgbd::PoseSpace kPoseSpace = rgbd::PoseSpace::kStudio;
 
 uint16_t quantize_depth(float meters) {
   return meters > 0 && meters < UINT16_MAX * kDepthUnitMeters ? std::lrint(meters / kDepthUnitMeters) : 0;
