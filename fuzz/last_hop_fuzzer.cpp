@@ -35,7 +35,7 @@ class Connection final : BrowserSockets {
     if (action == 2) last_hop_.receive_input(now_, decode_statuses(bytes));
     if (action == 3) push_frame(input);
     // The viewer's clock is its own.
-    if (action == 4) viewer_offset_ += Duration(input.ConsumeIntegral<int32_t>());
+    if (action == 4) viewer_offset_ += Duration(input.ConsumeIntegral<uint32_t>());
     exchange_messages();
   }
 

@@ -11,6 +11,10 @@ constexpr Duration kWakeupMargin = 6ms;
 constexpr size_t kMaxFrameRecordSize = kMaxFrameSize + 512;
 constexpr const char* kMalformedMessageError = "the server sent a malformed message";
 
+bool is_valid_time(TimePoint time) {
+  return is_valid_clock_value(time.time_since_epoch());
+}
+
 void append_acknowledgment(ByteVector& message, TimePoint now, uint32_t token) {
   append_record(message, RecordType::kAcknowledgment, encode_message(StreamAcknowledgment{now, token}));
 }
@@ -121,7 +125,7 @@ BrowserViewer::Error BrowserViewer::add_server(TimePoint now, PeerId socket) {
 
 BrowserViewer::Error BrowserViewer::receive_header(TimePoint now, PeerId socket, ByteSpan content) {
   const std::optional<StreamHeader> header = parse_stream_header(content);
-  if (!header) return kMalformedMessageError;
+  if (!header || !is_valid_clock_value(header->clock_offset)) return kMalformedMessageError;
   sessions_.at(socket).clock_offset = header->clock_offset;
   if (header->token == 0) return std::nullopt;
   ByteVector message;
@@ -149,7 +153,8 @@ BrowserViewer::Error BrowserViewer::receive_frame(TimePoint now, PeerId socket, 
                                                   std::shared_ptr<const ByteVector> owner) {
   const auto parts = split_prefixed_content(content);
   auto header = parts ? decode_message<StreamFrame>(parts->first) : std::nullopt;
-  if (!header) return "the server sent a malformed frame header";
+  if (!header || !is_valid_time(header->info.capture_time) || !is_valid_time(header->info.sender_stamp.capture_time))
+    return "the server sent a malformed frame header";
   FrameInfo& info = header->info;
   info.size = static_cast<uint32_t>(parts->second.size());
   info.capture_time += sessions_.at(socket).clock_offset;
@@ -172,7 +177,8 @@ BrowserViewer::Error BrowserViewer::receive_packet(TimePoint now, PeerId socket,
   const auto parts = split_prefixed_content(content);
   auto header = parts ? decode_message<StreamCapture>(parts->first) : std::nullopt;
   std::optional<DataPacket> packet = parts ? parse_data_packet(parts->second) : std::nullopt;
-  if (!header || !packet) return "the server sent a malformed packet of a track";
+  if (!header || !is_valid_time(header->stamp.capture_time) || !packet)
+    return "the server sent a malformed packet of a track";
   header->stamp.capture_time += sessions_.at(socket).clock_offset;
   subscriber_->receive_packet(now, socket, std::move(*packet), header->stamp);
   return std::nullopt;

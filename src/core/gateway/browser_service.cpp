@@ -330,7 +330,7 @@ void BrowserService::update_subscriptions(TimePoint now) {
 // The browsers get what the native viewers outside the studio leave of their budget.
 void BrowserService::update_budget() {
   context_.browser_uplink_share = 0;
-  if (!context_.is_serving()) return;
+  if (!context_.is_serving() || demand_.streams.empty()) return;
   const OutsideViewerBudget budget = viewers_.make_outside_budget(kBrowserWireOverhead, BitRate());
   const auto subtract_native_rate = [this](BitRate rate) {
     return std::max(rate - viewers_.get_outside_rate(), BitRate());

@@ -5,7 +5,7 @@
 namespace viewcast {
 namespace {
 
-constexpr double kLinkHysteresisFactor = 1.1;
+constexpr double kLinkHysteresisFactor = 1.07;
 // A shared cutoff stays while the admitted rate is between this share of the budget and all of it.
 constexpr double kMinBudgetUse = 0.9;
 constexpr double kTargetBudgetUse = 0.97;

@@ -42,7 +42,7 @@ constexpr Duration kMaxMarkerInterval = 50ms;
 constexpr Duration kEdgeHeartbeatInterval = 100ms;
 constexpr int kHeartbeatSlotCount = 5;
 // The rest of the link's rate absorbs the variation of the frames' sizes.
-constexpr double kMaxUsableShare = 0.8;
+constexpr double kMaxUsableShare = 0.88;
 
 constexpr std::array<uint8_t, 64 << 10> kPadding{};
 

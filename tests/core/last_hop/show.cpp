@@ -1,5 +1,7 @@
 #include "core/last_hop/show.h"
 
+#include <numeric>
+
 #include "core/wire/frame_envelope.h"
 
 namespace viewcast {
@@ -121,8 +123,8 @@ ShowViewer& Show::add_viewer(LinkOptions link, const ViewerConfig& config, Viewe
   const PeerId id{static_cast<uint32_t>(viewers.size() + 1)};
   EXPECT_EQ(last_hop.open_session(get_time(), id, std::move(session)), std::nullopt);
   ShowViewer& viewer = *viewers.emplace_back(std::make_unique<ShowViewer>(id, std::move(link), config));
-  std::vector<uint16_t> ranking;
-  for (size_t index = 0; index < options.cameras.size(); ++index) ranking.push_back(index);
+  std::vector<uint16_t> ranking(options.cameras.size());
+  std::iota(ranking.begin(), ranking.end(), 0);
   viewer.set_ranking(ranking);
   viewer.is_listening = options.audio_track_count > 0;
   return viewer;

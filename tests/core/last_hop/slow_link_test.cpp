@@ -56,7 +56,7 @@ TEST(SlowLink, ThreeStudiosWithSoundAreSteadyAt1200Kbps) {
       SCOPED_TRACE(testing::Message() << burst_size << " bytes, " << delay.count() << " us");
       EXPECT_GE(counts.audio_count, 2 * kAudioCount);
       EXPECT_EQ(counts.stream_set_change_count, 0);
-      for (const uint16_t camera_index : {0, 1}) EXPECT_GE(counts.frames[camera_index][0], kFrameCount);
+      for (const uint16_t camera_index : {0, 1, 2}) EXPECT_GE(counts.frames[camera_index][0], kFrameCount);
       EXPECT_LT(counts.max_gap, 200ms);
     }
   }
