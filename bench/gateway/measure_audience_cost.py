@@ -111,7 +111,8 @@ def main() -> None:
     parser.add_argument("--program", type=Path, default=Path("build/viewcast"))
     parser.add_argument("--origin", choices=["relay", "studio"], default="relay", help="studio is the first site")
     parser.add_argument("--spectators", type=int, default=1000)
-    parser.add_argument("--last-hop-mbps", type=float, default=25)
+    parser.add_argument("--last-hop-mbps", type=float, default=50)
+    parser.add_argument("--rate-scale", type=float, default=1)
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
     parser.add_argument("--jobs", type=int, default=2)
     parser.add_argument("--output-directory", type=Path, help="keeps the scenarios and the runs")
@@ -119,7 +120,7 @@ def main() -> None:
 
     scenarios: dict[str, Json] = {}
     for seed in arguments.seeds:
-        scenario = json.loads(arguments.scenario.read_text()) | {"seed": seed}
+        scenario = json.loads(arguments.scenario.read_text()) | {"seed": seed, "rate_scale": arguments.rate_scale}
         if arguments.origin == "relay":
             add_relay_site(scenario)
         scenarios[f"{seed}-without"] = copy.deepcopy(scenario)
@@ -141,7 +142,8 @@ def main() -> None:
         audience = report["audience"]
         print(
             f"seed {seed}: studios {baseline['view_quality']:.4f} -> {report['view_quality']:.4f}; "
-            f"audience quality {audience['view_quality']:.3f}, coverage {audience['view_coverage']:.3f}; violations {report['violations']}"
+            f"audience quality {audience['view_quality']:.3f}, coverage {audience['view_coverage']:.3f}; "
+            f"violations {report['violations']}"
         )
     print(f"the studios lose {statistics.mean(losses):.2f} points on average, and at most {max(losses):.2f}")
 

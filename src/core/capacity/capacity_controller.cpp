@@ -29,7 +29,8 @@ class CapacityController::Implementation {
       : uplink_{{CapacityArbiter(config.uplink_capacity, config.uplink_limit.value_or(kMaxCapacity))}},
         downlink_(config.downlink_capacity),
         prober_(config.seed),
-        receive_buffer_(config.receive_buffer_size) {}
+        receive_buffer_(config.receive_buffer_size),
+        may_share_local_hops_(config.may_share_local_hops) {}
 
  private:
   friend class CapacityController;
@@ -57,7 +58,7 @@ class CapacityController::Implementation {
     }
     path.link.arbiter.record_excess_delay(now, excess_delay);
     if (path.kind == PathKind::kLocal) {
-      shared_hop_limiter_.update_limits(now, local_paths_);
+      if (may_share_local_hops_) shared_hop_limiter_.update_limits(now, local_paths_);
       return CapacityFitter::fit_local_path(now, path);
     }
     update_turn_interval(now, path);
@@ -93,6 +94,7 @@ class CapacityController::Implementation {
   FeedbackScheduler scheduler_;
   SendDelayLog send_delays_;
   ReceiveBufferAllocator receive_buffer_;
+  bool may_share_local_hops_;
   uint64_t handshake_byte_count_ = 0;
   Duration paced_backlog_ = kPacedBacklog;
   Duration turn_interval_{};

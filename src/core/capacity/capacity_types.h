@@ -36,6 +36,8 @@ struct CapacityConfig {
   std::optional<BitRate> uplink_limit;  // The operator's hard cap.
   uint64_t seed = 0;
   size_t receive_buffer_size = 212'992;  // Of the socket. It bounds how fast the peers inside the site send bursts.
+  // False on an edge. Its viewers have lines of their own, which one key frame overflows at the same time.
+  bool may_share_local_hops = true;
 };
 
 struct ProbeRequest {

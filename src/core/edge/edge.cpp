@@ -24,6 +24,7 @@ constexpr Duration kMaxOfferingSilence = 250ms;
 // Native viewers are asked to move only after this time without a parent, since most changes of parent take less.
 constexpr Duration kMaxParentlessTime = 500ms;
 constexpr Duration kKeyframeRequestInterval = 200ms;
+constexpr Duration kLoadInterval = 1s;
 // A frame from further in the future would outlive the deadline in the caches.
 constexpr Duration kMaxCaptureLead = 500ms;
 
@@ -69,6 +70,7 @@ class Edge::Implementation final : TransportListener, FeedSource {
   void update_upstream(TimePoint now);
   [[nodiscard]] FeedState make_feed_state(TimePoint now) const;
   void send_requests(TimePoint now);
+  void send_loads(TimePoint now);
   void receive_report(TimePoint now, const LastHopReport& report);
   void request_keyframe(TimePoint now, TrackId track);
   void publish_input(TimePoint now, LastHopInput input);
@@ -122,6 +124,8 @@ class Edge::Implementation final : TransportListener, FeedSource {
   bool are_requests_stale_ = false;
   TimePoint selection_time_ = kDistantPast;  // Of the next call of update_upstream.
   TimePoint parent_time_ = kDistantPast;     // When the edge last had a parent.
+  TimePoint load_time_ = kDistantPast;       // Of the next call of send_loads.
+  EdgeLoad host_load_;
   EdgeStatus totals_;
 };
 
@@ -142,6 +146,7 @@ TimePoint Edge::Implementation::advance(TimePoint now) {
   if (const std::optional<LastHopReport> report = viewers_.take_report()) receive_report(now, *report);
   are_requests_stale_ |= demand_.update_streams(now);
   if (std::exchange(are_requests_stale_, false)) send_requests(now);
+  if (now >= load_time_ && find_parent() != nullptr) send_loads(now);
   const TimePoint feed_time = feed_.update_tracks(now);
   const TimePoint transport_time = transport_.advance(now);
   return std::max(now + 1us,
@@ -167,17 +172,19 @@ FeedState Edge::Implementation::make_feed_state(TimePoint now) const {
   const ParentPeer* parent = find_parent();
   if (parent == nullptr) return state;
   state.offer = parent->offer;
-  state.offer.is_available = phase_ == Phase::kRunning;
+  state.offer.is_draining |= phase_ == Phase::kDraining;
   state.offer.path.push_back(get_own_id());
-  state.accepts_new_children = state.offer.is_available &&
+  state.accepts_new_children = phase_ == Phase::kRunning &&
                                now < transport_.get_last_receive_time(parents_.get_active_peer()) + kMaxOfferingSilence;
   return state;
 }
 
 // The Transport does not send a value again that equals the previous one.
 void Edge::Implementation::send_requests(TimePoint now) {
-  const ByteVector demand =
-      encode_message(EdgeDemand{.is_selected = true, .deadline = config_.deadline, .streams = demand_.get_streams()});
+  const ByteVector demand = encode_message(EdgeDemand{.is_selected = true,
+                                                      .deadline = config_.deadline,
+                                                      .streams = demand_.get_streams(),
+                                                      .is_draining = phase_ == Phase::kDraining});
   const ByteVector data_request = encode_message(data_.make_request(demand_.get_viewer_demand()));
   for (const auto& [peer, entry] : parents_.get_peers()) {
     const ParentUse use = parents_.get_use(peer);
@@ -188,6 +195,22 @@ void Edge::Implementation::send_requests(TimePoint now) {
     if (entry.identity.role == Role::kGateway)
       transport_.set_state(now, peer, Topic::kLayoutRequest, std::array{static_cast<uint8_t>(is_selected)});
   }
+}
+
+void Edge::Implementation::send_loads(TimePoint now) {
+  load_time_ = now + kLoadInterval;
+  const LastHopStatistics native = viewers_.get_statistics(now);
+  EdgeLoads loads{.edges = feed_.list_loads()};
+  loads.edges.resize(std::min(loads.edges.size(), EdgeLoads::kMaxEdgeCount - 1));
+  loads.edges.insert(loads.edges.begin(),
+                     {.name = format_member_name(identity_),
+                      .parent_name = format_identity(find_parent()->identity),
+                      .viewer_count = host_load_.viewer_count + static_cast<uint32_t>(native.session_count),
+                      .limited_count = host_load_.limited_count + static_cast<uint32_t>(native.limited_session_count),
+                      .stalled_count = host_load_.stalled_count + static_cast<uint32_t>(native.stalled_session_count),
+                      .egress_rate = host_load_.egress_rate + native.outside_rate,
+                      .busy_share = std::clamp(host_load_.busy_share, 0.F, 1.F)});
+  transport_.set_state(now, parents_.get_active_peer(), Topic::kEdgeLoads, encode_message(loads), /*is_urgent=*/false);
 }
 
 void Edge::Implementation::receive_report(TimePoint now, const LastHopReport& report) {
@@ -304,6 +327,7 @@ bool Edge::Implementation::receive_from_child(TimePoint now, PeerId peer, Topic 
     selection_time_ = kDistantPast;
     return feed_.receive_demand(peer, message);
   }
+  if (topic == Topic::kEdgeLoads) return feed_.receive_loads(peer, message);
   if (topic == Topic::kDataRequest) {
     are_requests_stale_ = true;
     return data_.receive_child_request(peer, message);
@@ -394,9 +418,14 @@ void Edge::record_cpu_load(TimePoint now, double busy_share) {
   implementation_->viewers_.record_cpu_load(now, busy_share);
 }
 
+void Edge::set_load(const EdgeLoad& load) {
+  implementation_->host_load_ = load;
+}
+
 void Edge::start_draining() {
   Implementation& self = *implementation_;
   if (self.phase_ == Implementation::Phase::kRunning) self.phase_ = Implementation::Phase::kDraining;
+  self.are_requests_stale_ = true;
 }
 
 bool Edge::is_idle() const {

@@ -14,6 +14,7 @@
 #include "core/edge/edge_status.h"
 #include "core/last_hop/last_hop.h"
 #include "core/session/security_provider.h"
+#include "core/wire/edge_messages.h"
 
 namespace viewcast {
 
@@ -42,6 +43,9 @@ class Edge final : public Endpoint {
   void set_wall_time(std::chrono::sys_seconds time);
   // As LastHop::record_cpu_load, for the thread that runs this object.
   void record_cpu_load(TimePoint now, double busy_share);
+  // The totals of the host's LastHops, about every second. The edge adds its names and its native viewers, and reports
+  // the result to the origin.
+  void set_load(const EdgeLoad& load);
 
   void start_draining();
   // Whether no native viewer or child edge uses this edge.

@@ -36,6 +36,7 @@ void ParentSelector::set_parents(TimePoint now, std::vector<EdgeParentConfig> pa
   for (const EdgeParentConfig& parent : parents_) {
     for (const SocketAddress& address : parent.addresses) transport_.start_dialing(now, address);
   }
+  for (auto& [peer, entry] : peers_) entry.is_configured = is_configured(peer);
 }
 
 void ParentSelector::add_peer(TimePoint now, PeerId peer, const Identity& identity) {
@@ -61,7 +62,9 @@ bool ParentSelector::receive_state(PeerId peer, Topic topic, ByteSpan value) {
     return true;
   }
   const std::optional<EdgeOffer> offer = decode_message<EdgeOffer>(value);
-  const bool is_valid = offer && (!offer->is_available || is_valid_name(offer->origin_name));
+  const bool has_path = entry.identity.role == Role::kEdge;
+  const bool is_valid =
+      offer && (!offer->is_available || (is_valid_name(offer->origin_name) && offer->path.empty() != has_path));
   entry.offer = is_valid ? *offer : EdgeOffer{};
   return is_valid;
 }
@@ -72,22 +75,34 @@ std::optional<size_t> ParentSelector::find_site_index(SiteId site) const {
   return parent == parents_.end() ? std::nullopt : std::optional<size_t>(parent - parents_.begin());
 }
 
+bool ParentSelector::is_configured(PeerId peer) const {
+  const std::optional<size_t> index = find_site_index(peers_.at(peer).identity.get_site_id());
+  return index && std::ranges::any_of(parents_[*index].addresses, [&](const SocketAddress& address) {
+           return transport_.get_session_table().get_dialed_peer(address) == peer;
+         });
+}
+
 PeerId ParentSelector::find_usable_peer(TimePoint now, Candidate& candidate) const {
-  candidate.gateways.select_gateway(now, [this](PeerId peer) { return transport_.get_last_receive_time(peer); });
+  candidate.gateways.select_gateway(now, [this](PeerId peer) {
+    return peers_.at(peer).is_configured ? transport_.get_last_receive_time(peer) : kDistantPast;
+  });
   const GatewayState* active = candidate.gateways.get_active_gateway();
   if (active == nullptr || !active->is_responsive(now)) return PeerId::kNone;
-  const auto& [identity, offer, states] = peers_.at(active->peer);
+  const Identity& identity = peers_.at(active->peer).identity;
+  const EdgeOffer& offer = peers_.at(active->peer).offer;
   if (identity.role == Role::kEdge && now > active->last_receive_time + kEdgeTimeout) return PeerId::kNone;
-  const bool is_usable = offer.is_available && offer.path.size() < kMaxEdgeDepth &&
-                         std::ranges::count(offer.path, own_id_) == 0 && find_site_index(identity.get_site_id());
+  const bool is_usable =
+      offer.is_available && offer.path.size() < kMaxEdgeDepth && std::ranges::count(offer.path, own_id_) == 0;
   return is_usable ? active->peer : PeerId::kNone;
 }
 
 ParentSelector::Rank ParentSelector::get_rank(PeerId peer) const {
-  const auto& [identity, offer, states] = peers_.at(peer);
+  const Identity& identity = peers_.at(peer).identity;
+  const EdgeOffer& offer = peers_.at(peer).offer;
   // An origin that the configuration does not list ranks as the parent through which it is reached.
   const std::optional<size_t> origin_index = find_site_index(make_site_id(offer.origin_name));
   return {.is_origin_isolated = offer.is_origin_isolated,
+          .is_draining = offer.is_draining,
           .origin_index = origin_index.value_or(find_site_index(identity.get_site_id()).value_or(0)),
           .depth = offer.path.size()};
 }
@@ -95,6 +110,10 @@ ParentSelector::Rank ParentSelector::get_rank(PeerId peer) const {
 bool ParentSelector::select_parent(TimePoint now) {
   const auto previous_state = std::tuple(active_peer_, selected_id_, retiring_id_);
   if (now >= retirement_time_) retiring_id_.reset();
+  bool has_new_peer = false;
+  for (auto& [peer, entry] : peers_) {
+    if (!entry.is_configured && is_configured(peer)) entry.is_configured = has_new_peer = true;
+  }
   struct Choice {
     CandidateId id;
     PeerId peer = PeerId::kNone;
@@ -119,14 +138,15 @@ bool ParentSelector::select_parent(TimePoint now) {
     if (!is_early) current = best;
   } else {
     better_since_time_ = best->rank < current->rank ? std::min(better_since_time_, now) : kNever;
-    const bool ends_isolation = current->rank.is_origin_isolated && !best->rank.is_origin_isolated;
-    if (ends_isolation || now - kHoldTime >= better_since_time_) current = best;
+    const bool is_urgent = std::pair(best->rank.is_origin_isolated, best->rank.is_draining) <
+                           std::pair(current->rank.is_origin_isolated, current->rank.is_draining);
+    if (is_urgent || now - kHoldTime >= better_since_time_) current = best;
   }
   const bool has_parent = current != choices.end();
   change_parent(now, has_parent ? std::optional(current->id) : std::nullopt);
   active_peer_ = has_parent ? current->peer : PeerId::kNone;
   standby_count_ = choices.size() - (has_parent ? 1 : 0);
-  return previous_state != std::tuple(active_peer_, selected_id_, retiring_id_);
+  return has_new_peer || previous_state != std::tuple(active_peer_, selected_id_, retiring_id_);
 }
 
 void ParentSelector::change_parent(TimePoint now, std::optional<CandidateId> id) {
@@ -142,7 +162,7 @@ void ParentSelector::change_parent(TimePoint now, std::optional<CandidateId> id)
 
 ParentUse ParentSelector::get_use(PeerId peer) const {
   const auto entry = peers_.find(peer);
-  if (entry == peers_.end()) return ParentUse::kNone;
+  if (entry == peers_.end() || !entry->second.is_configured) return ParentUse::kNone;
   const CandidateId id = make_candidate_id(entry->second.identity);
   if (id == selected_id_) return ParentUse::kSelected;
   return id == retiring_id_ ? ParentUse::kRetiring : ParentUse::kNone;

@@ -3,9 +3,9 @@
 // A candidate is one edge, or the gateways of one site, of which the active one feeds. Its EdgeOffer lists the edges
 // above it. An edge takes no parent that lists it, and leaves one that comes to, so no loop lasts.
 //
-// The best candidate has an origin that hears other sites, then the origin that is first in the configuration, then the
-// least depth. A failed parent is replaced at once. A working one is replaced only by one that has been better for
-// kHoldTime, and it keeps feeding for kOverlapTime.
+// The best candidate has an origin that hears other sites, then no draining edge in its path, then the origin that is
+// first in the configuration, then the least depth. A parent that fails, is isolated or drains is replaced at once. Any
+// other is replaced only by one that has been better for kHoldTime. The old parent keeps feeding for kOverlapTime.
 #pragma once
 
 #include <map>
@@ -22,6 +22,7 @@ struct ParentPeer {
   Identity identity;
   EdgeOffer offer;
   std::map<Topic, ByteVector> states;  // The newest value of each topic.
+  bool is_configured = false;          // It has answered at an address of its site.
 };
 
 // What a peer that may be a parent is to this edge.
@@ -40,7 +41,8 @@ class ParentSelector {
       : transport_(transport), own_id_(own_id), random_(seed) {}
 
   void set_parents(TimePoint now, std::vector<EdgeParentConfig> parents);
-  // `peer` is a gateway or an edge. It can be selected only while the configuration lists its site.
+  // `peer` is a gateway or an edge. It can be selected only if it has answered at an address of its site in the
+  // configuration, so a stolen credential cannot make its holder a parent.
   void add_peer(TimePoint now, PeerId peer, const Identity& identity);
   void remove_peer(PeerId peer);
   // Returns false if the value is malformed.
@@ -67,6 +69,7 @@ class ParentSelector {
   // Lower is better.
   struct Rank {
     bool is_origin_isolated = false;
+    bool is_draining = false;
     size_t origin_index = 0;
     size_t depth = 0;
 
@@ -75,6 +78,7 @@ class ParentSelector {
 
   static CandidateId make_candidate_id(const Identity& identity);
   [[nodiscard]] std::optional<size_t> find_site_index(SiteId site) const;
+  [[nodiscard]] bool is_configured(PeerId peer) const;
   // PeerId::kNone unless the candidate can feed this edge now.
   PeerId find_usable_peer(TimePoint now, Candidate& candidate) const;
   [[nodiscard]] Rank get_rank(PeerId peer) const;

@@ -13,7 +13,7 @@ namespace viewcast {
 
 class UpstreamDemand {
  public:
-  static constexpr Duration kLingerTime = 3s;
+  static constexpr Duration kLingerTime = 2s;
 
   void add_viewer_demand(const AudienceDemand& change);
   void set_child_demand(StreamWeights weights);

@@ -68,6 +68,7 @@ bool EdgeFeed::receive_demand(PeerId peer, ByteSpan bytes) {
   if (!demand) return false;
   Child& child = children_.at(peer);
   child.is_selected = demand->is_selected;
+  child.is_draining = demand->is_draining;
   child.deadline = demand->deadline;
   child.max_weight = 0;
   std::map<StreamId, Stream> previous_streams = std::exchange(child.streams, {});
@@ -86,6 +87,12 @@ bool EdgeFeed::receive_demand(PeerId peer, ByteSpan bytes) {
   return true;
 }
 
+bool EdgeFeed::receive_loads(PeerId peer, ByteSpan bytes) {
+  std::optional<EdgeLoads> loads = parse_edge_loads(bytes);
+  if (loads) children_.at(peer).loads = std::move(loads->edges);
+  return loads.has_value();
+}
+
 void EdgeFeed::release_streams(PeerId peer, Child& child) {
   for (Stream& stream : std::views::values(child.streams)) set_sent_layer_count(kDistantPast, peer, child, stream, 0);
 }
@@ -95,29 +102,33 @@ bool EdgeFeed::update_children(TimePoint now, const FeedState& state) {
   const auto needs_slot = [&](PeerId peer, const Child& child) {
     return child.is_selected && now <= transport_.get_last_receive_time(peer) + kEdgeTimeout;
   };
-  size_t slot_count = 0;
+  std::array<size_t, 2> slot_counts{};
+  const auto get_slot_count = [&](const Child& child) -> size_t& { return slot_counts.at(child.is_draining ? 1 : 0); };
   for (auto& [peer, child] : children_) {
-    const bool keeps_slot = child.has_slot && needs_slot(peer, child) && slot_count < state.max_child_count;
+    const bool keeps_slot = child.has_slot && needs_slot(peer, child) && get_slot_count(child) < state.max_child_count;
     has_new_demand_ |= std::exchange(child.has_slot, keeps_slot) != keeps_slot;
-    slot_count += keeps_slot ? 1 : 0;
+    get_slot_count(child) += keeps_slot ? 1 : 0;
   }
-  const auto has_free_slot = [&] { return state.accepts_new_children && slot_count < state.max_child_count; };
+  const auto has_free_slot = [&](const Child& child) {
+    return state.accepts_new_children && get_slot_count(child) < state.max_child_count;
+  };
   for (auto& [peer, child] : children_) {
-    if (child.has_slot || !has_free_slot() || !needs_slot(peer, child)) continue;
+    if (child.has_slot || !has_free_slot(child) || !needs_slot(peer, child)) continue;
     child.has_slot = has_new_demand_ = true;
-    ++slot_count;
+    ++get_slot_count(child);
   }
   for (auto& [peer, child] : children_) {
     if (has_new_demand_) transport_.set_probing(peer, is_fed(peer));
     if (has_new_demand_ && !is_fed(peer)) release_streams(peer, child);
     EdgeOffer offer = state.offer;
-    offer.is_available &= child.has_slot || has_free_slot();
+    offer.is_available &= child.has_slot || has_free_slot(child);
     if (offer == child.sent_offer) continue;
     transport_.set_state(now, peer, Topic::kEdgeOffer, encode_message(offer));
     child.sent_offer = std::move(offer);
   }
   are_statuses_stale_ |= has_new_demand_;
-  return std::exchange(has_new_demand_, false);
+  const bool has_new_admission = std::exchange(has_new_admission_, false);
+  return std::exchange(has_new_demand_, false) || has_new_admission;
 }
 
 TimePoint EdgeFeed::update_tracks(TimePoint now) {
@@ -135,7 +146,7 @@ TimePoint EdgeFeed::update_tracks(TimePoint now) {
   }
   admit_layers(now);
   for (auto& [peer, child] : children_) send_statuses(now, peer, child);
-  return now + kMaxUpdateInterval;
+  return has_new_admission_ ? now : now + kMaxUpdateInterval;
 }
 
 void EdgeFeed::admit_layers(TimePoint now) {
@@ -198,8 +209,12 @@ void EdgeFeed::admit_layers(TimePoint now) {
   const BitRate base_rate = admit_range(0, 1, std::max(uplink.idle_rate, uplink.reserved_rate));
   admit_range(1, kMaxLayerCount, uplink.idle_rate - base_rate);
   used_reserved_rate_ = std::min(base_rate, uplink.reserved_rate);
+  is_uplink_shared_ = uplink.reserved_rate < uplink.capacity;
   exceeds_reserved_rate_ = base_rate > uplink.reserved_rate;
   for (const Request& request : requests) {
+    const bool fits = request.stream->refusal.cause == RefusalCause::kNone;
+    const auto admitted_count = static_cast<uint8_t>(fits ? kMaxLayerCount : request.layer_count);
+    has_new_admission_ |= std::exchange(request.stream->admitted_layer_count, admitted_count) != admitted_count;
     set_sent_layer_count(now, request.peer, children_.at(request.peer), *request.stream,
                          static_cast<uint8_t>(request.layer_count));
   }
@@ -240,10 +255,10 @@ void EdgeFeed::send_frame(TimePoint now, PeerId peer, const Child& child, const 
       {.priority = kPriorityFactor * stream.weights[info.track.layer] / child.max_weight,
        .arrival_deadline = deadline,
        .arrival_target = deadline,
+       .is_speculative = is_uplink_shared_ && (info.track.layer > 0 || exceeds_reserved_rate_),
        .descriptor = info.track.layer < layers.size() ? layers[info.track.layer].descriptor : TrackDescriptor(),
        .has_inter_coded_upper_layer = std::ranges::any_of(
-           upper_layers, [](const LayerStatus& layer) { return layer.descriptor.is_inter_coded; }),
-       .exceeds_outside_share = info.track.layer > 0 || exceeds_reserved_rate_});
+           upper_layers, [](const LayerStatus& layer) { return layer.descriptor.is_inter_coded; })});
 }
 
 void EdgeFeed::send_statuses(TimePoint now, PeerId peer, Child& child) {
@@ -263,16 +278,29 @@ void EdgeFeed::send_statuses(TimePoint now, PeerId peer, Child& child) {
   child.status_time = now;
 }
 
-StreamWeights EdgeFeed::sum_demand() const {
+StreamWeights EdgeFeed::sum_weights(bool includes_refused) const {
   StreamWeights sums;
   for (const auto& [peer, child] : children_) {
     if (!is_fed(peer)) continue;
     for (const auto& [id, stream] : child.streams) {
-      LayerWeights& sum = sums[id];
-      for (size_t layer = 0; layer < stream.weights.size(); ++layer) sum.at(layer) += stream.weights[layer];
+      const size_t layer_count =
+          std::min<size_t>(stream.weights.size(), includes_refused ? kMaxLayerCount : stream.admitted_layer_count);
+      for (size_t layer = 0; layer < layer_count; ++layer) sums[id].at(layer) += stream.weights[layer];
     }
   }
   return sums;
+}
+
+std::vector<EdgeLoad> EdgeFeed::list_loads() const {
+  // An edge that has just moved is still listed by its previous parent.
+  std::map<std::string, EdgeLoad> loads;
+  for (const auto& [peer, child] : children_) {
+    for (const EdgeLoad& load : child.loads) {
+      if (is_fed(peer) && loads.size() < EdgeLoads::kMaxEdgeCount) loads.emplace(load.name, load);
+    }
+  }
+  const auto values = std::views::values(loads);
+  return {values.begin(), values.end()};
 }
 
 bool EdgeFeed::is_fed(PeerId peer) const {

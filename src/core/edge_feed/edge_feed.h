@@ -2,7 +2,8 @@
 // layers fit, forwards those frames, and reports each requested stream's status.
 //
 // An edge is fed while it selects this parent, is heard, and has one of FeedState::max_child_count slots. It keeps its
-// slot for as long as that holds. Layer 0 of all streams is admitted before any upper layer.
+// slot for as long as that holds. As many draining edges have slots in addition, so that their successors can start.
+// Layer 0 of all streams is admitted before any upper layer.
 #pragma once
 
 #include <array>
@@ -48,19 +49,24 @@ class EdgeFeed {
 
   void add_child(PeerId peer, const Identity& identity);
   void remove_child(PeerId peer);
-  // Returns false if the message is malformed.
+  // These two return false if the message is malformed.
   bool receive_demand(PeerId peer, ByteSpan bytes);
+  bool receive_loads(PeerId peer, ByteSpan bytes);
   // Call it as soon as a frame starts to arrive.
   void forward_frame(TimePoint now, const FramePointer& frame);
   void mark_statuses_changed() { are_statuses_stale_ = true; }
 
-  // Assigns the slots and sends the offers. Returns whether the result of sum_demand may have changed.
+  // Assigns the slots and sends the offers. Returns whether the demand may have changed.
   bool update_children(TimePoint now, const FeedState& state);
   // Admits layers and sends statuses. Returns the time of the next call of both functions.
   TimePoint update_tracks(TimePoint now);
 
-  // Of the children that are fed.
-  [[nodiscard]] StreamWeights sum_demand() const;
+  // Of the children that are fed. Both may change only when update_children returns true.
+  [[nodiscard]] StreamWeights sum_demand() const { return sum_weights(/*includes_refused=*/true); }
+  // Without the layers that do not fit the way to their child, or that update_tracks has not yet examined.
+  [[nodiscard]] StreamWeights sum_admitted_demand() const { return sum_weights(/*includes_refused=*/false); }
+  // Of the fed children and the edges below them. At most EdgeLoads::kMaxEdgeCount.
+  [[nodiscard]] std::vector<EdgeLoad> list_loads() const;
   [[nodiscard]] bool is_fed(PeerId peer) const;
   [[nodiscard]] bool is_sent(PeerId peer, TrackId track) const;
   [[nodiscard]] size_t count_fed_children() const;
@@ -72,20 +78,24 @@ class EdgeFeed {
     std::vector<float> weights;
     StreamStatus source_status;
     uint8_t sent_layer_count = 0;
-    RefusalDetail refusal;  // Of the layers from sent_layer_count on, if they do not fit.
+    uint8_t admitted_layer_count = 0;  // It includes the layers that only the source refuses.
+    RefusalDetail refusal;             // Of the layers from sent_layer_count on, if they do not fit.
   };
   struct Child {
     Identity identity;
     bool is_selected = false;
+    bool is_draining = false;
     bool has_slot = false;
     Duration deadline{};
     std::map<StreamId, Stream> streams;
     float max_weight = 0;
+    std::vector<EdgeLoad> loads;
     EdgeOffer sent_offer;
     std::vector<StreamStatus> sent_statuses;
     TimePoint status_time = kDistantPast;
   };
 
+  [[nodiscard]] StreamWeights sum_weights(bool includes_refused) const;
   void release_streams(PeerId peer, Child& child);
   void admit_layers(TimePoint now);
   void set_sent_layer_count(TimePoint now, PeerId peer, const Child& child, Stream& stream, uint8_t layer_count);
@@ -98,10 +108,12 @@ class EdgeFeed {
   const FeedSource& source_;
   std::map<PeerId, Child> children_;
   bool is_serving_ = false;
-  bool has_new_demand_ = false;  // Since update_children.
+  bool has_new_demand_ = false;  // This and has_new_admission_ count from update_children.
+  bool has_new_admission_ = false;
   bool are_statuses_stale_ = false;
   TimePoint update_time_ = kDistantPast;
   BitRate used_reserved_rate_;
+  bool is_uplink_shared_ = false;  // With the studios, whose frames go first.
   bool exceeds_reserved_rate_ = false;
 };
 

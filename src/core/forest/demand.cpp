@@ -110,7 +110,7 @@ bool is_below_routed_price(const SiteState& site, const TreeNode& node) {
 // A source does not plan with the copies that the auction makes. The auction therefore serves the routed viewers too
 // where this site needs such a copy anyway, and where the source refuses them while a neighbour has one. It keeps
 // them afterwards, since a return to the source would break their chain. A copy that only a child needed is not kept,
-// because the auction would then spread from site to site.
+// because the auction would then spread from site to site. Edges get no such copy, since it would displace routed ones.
 void add_routed_consumer(const SiteState& site, TreeNode& node) {
   const bool was_serving = std::exchange(node.serves_routed_consumer, false);
   node.is_fallback = false;
@@ -125,7 +125,8 @@ void add_routed_consumer(const SiteState& site, TreeNode& node) {
   node.consumers.push_back(node.routed_consumer);
   const bool is_useful = node.subscription.is_granted()
                              ? was_serving && !is_below_routed_price(site, node)
-                             : is_refusal(node.routed_state) && !site.get_holders(node.track).empty();
+                             : is_refusal(node.routed_state) && !site.get_holders(node.track).empty() &&
+                                   node.routed_consumer.value >= kMaxEdgeValue;
   node.is_fallback = !is_auctioned && is_useful;
   node.serves_routed_consumer = has_auctioned_viewer || is_useful;
   if (!is_auctioned && !is_useful) node.consumers.pop_back();

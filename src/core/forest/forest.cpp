@@ -147,7 +147,8 @@ class Forest::Implementation {
                             .priority = request.demand.value,
                             .deadline_delay = request.demand.deadline_delay,
                             .target_delay = std::min(request.demand.target_delay, request.demand.deadline_delay),
-                            .is_speculative = request.demand.is_speculative && !node.is_base_layer(),
+                            .is_speculative = !node.is_base_layer() &&
+                                              (request.demand.is_speculative || request.demand.value < kMaxEdgeValue),
                             .is_continuation = is_resumed || (request.is_continuation && !child.has_waited),
                             .preferred_delay = request.demand.preferred_delay});
       if (std::erase_if(previous_edges_, [&](const ChildEdge& edge) { return edge.child == child.child; }) == 0) {

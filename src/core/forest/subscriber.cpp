@@ -92,13 +92,13 @@ void update_subscriptions(SiteState& site, RequestIssuer& issuer, TimePoint now)
     settle_requests(site, issuer, now, node);
     const Subscription& subscription = node.subscription;
     const BitRate wire_rate = node.descriptor.rate * wire_overhead;
-    claims.push_back(
-        {.index = nodes.size(),
-         .density = get_density(node.surplus, node.descriptor.rate),
-         .rate = wire_rate,
-         .budgets = {budget, node.demand.is_speculative && !node.is_base_layer() ? &optional_budget : nullptr},
-         .was_admitted = subscription.is_active(),
-         .is_tentative = is_grant_unlikely(site, node)});
+    const bool is_optional = node.demand.is_speculative || node.demand.value < kMaxEdgeValue;
+    claims.push_back({.index = nodes.size(),
+                      .density = get_density(node.surplus, node.descriptor.rate),
+                      .rate = wire_rate,
+                      .budgets = {budget, is_optional && !node.is_base_layer() ? &optional_budget : nullptr},
+                      .was_admitted = subscription.is_active(),
+                      .is_tentative = is_grant_unlikely(site, node)});
     nodes.push_back(&node);
     if (subscription.is_active() && claims.back().budgets[1] == nullptr) {
       optional_budget.admitted_rate += wire_rate * (subscription.get_replacement() != nullptr ? 2 : 1);

@@ -12,7 +12,7 @@ constexpr size_t kMaxRelayEdgeCount = 16;
 // The least age of a track's newest key frame at which the audience may ask for another. A spectator has no picture
 // without layer 0.
 constexpr Duration kBaseKeyframeInterval = 1s;
-constexpr Duration kUpperKeyframeInterval = 2s;
+constexpr Duration kUpperKeyframeInterval = 2500ms;
 // As KeyframeRequest::weight, whatever the size of the audience.
 constexpr float kKeyframeWeight = 0.1F;
 // Longer than the heartbeat interval of an idle link.
@@ -36,6 +36,8 @@ bool EdgeService::receive_message(TimePoint now, PeerId peer, Topic topic, ByteS
   if (is_edge ? is_shared_topic : !is_edge_topic) return false;
   if (is_edge && topic == Topic::kEdgeDemand) {
     if (!feed_.receive_demand(peer, bytes)) ++context_.rejections.malformed_message_count;
+  } else if (is_edge && topic == Topic::kEdgeLoads) {
+    if (!feed_.receive_loads(peer, bytes)) ++context_.rejections.malformed_message_count;
   } else if (is_edge && topic == Topic::kKeyframeRequest) {
     const auto request = context_.parse_message<KeyframeRequest>(bytes);
     if (request) receive_keyframe_request(now, peer, request->track);
@@ -66,7 +68,7 @@ void EdgeService::update_demand(TimePoint now) {
   const bool has_new_forest = std::exchange(demand_term_, context_.role.term) != context_.role.term;
   if (!has_new_demand && !has_new_forest) return;
   std::vector<EdgeTrackDemand> demands;
-  for (const auto& [stream, weights] : feed_.sum_demand()) {
+  for (const auto& [stream, weights] : feed_.sum_admitted_demand()) {
     for (uint8_t layer = 0; layer < kMaxLayerCount && weights.at(layer) > 0; ++layer)
       demands.push_back({.track = make_track_id(stream, layer), .weight = weights.at(layer)});
   }

@@ -27,6 +27,8 @@ class EdgeService : private FeedSource {
   void update_demand(TimePoint now);
   TimePoint update_edges(TimePoint now);
 
+  [[nodiscard]] std::vector<EdgeLoad> list_loads() const { return feed_.list_loads(); }
+
  private:
   [[nodiscard]] StreamStatus get_stream_status(TimePoint now, PeerId child, StreamId stream) const override;
   [[nodiscard]] std::vector<std::string> list_site_names(const std::vector<StreamStatus>& statuses) const override;

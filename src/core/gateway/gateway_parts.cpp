@@ -126,6 +126,7 @@ GatewayStatus collect_status(TimePoint now, const GatewayContext& context, const
   status.remote_silence = parts.status_exchange.get_remote_silence(now);
   status.revocations = parts.revocations.get_status(status, parts.membership.get_directory());
   if (!context.is_serving()) return status;
+  status.edges = parts.edges.list_loads();
   status.tree_nodes = context.forest->get_tree_nodes();
   for (CameraStatus& camera : status.cameras) {
     camera.is_slow = camera.is_connected && is_slow_camera(camera.publish_delay, status);

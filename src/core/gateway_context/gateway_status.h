@@ -15,6 +15,7 @@
 #include "core/wire/camera_messages.h"
 #include "core/wire/client_messages.h"
 #include "core/wire/data_messages.h"
+#include "core/wire/edge_messages.h"
 #include "core/wire/grid_messages.h"
 #include "core/wire/line_condition.h"
 #include "core/wire/view_messages.h"
@@ -208,6 +209,7 @@ struct GatewayStatus {
   bool is_off_air_since_start = false;   // AirStatus::kOffSinceStart, for the whole site.
   BitRate uplink_limit;                  // As in GatewayConfig; 0 without one.
   bool refuses_outside_viewers = false;  // AirSwitch withholds a source.
+  std::vector<EdgeLoad> edges;           // Those below this gateway, by name.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.site_name, self.gateway_index, self.is_active, self.is_stopping, self.term,
@@ -217,7 +219,7 @@ struct GatewayStatus {
                     self.uplink_condition, self.downlink_condition, self.address_problems, self.departed_site_names,
                     self.unknown_site_names, self.report_age, self.is_off_air, self.remote_silence, self.is_isolated,
                     self.isolation_duration, self.lost_viewer_names, self.host_load, self.on_air_count,
-                    self.is_off_air_since_start, self.uplink_limit, self.refuses_outside_viewers);
+                    self.is_off_air_since_start, self.uplink_limit, self.refuses_outside_viewers, self.edges);
   }
 };
 

@@ -28,7 +28,8 @@ class Transport::Implementation final : public SessionListener, public FrameRece
                   .downlink_capacity = config.downlink_capacity,
                   .uplink_limit = config.uplink_limit,
                   .seed = config.seed,
-                  .receive_buffer_size = config.receive_buffer_size}) {
+                  .receive_buffer_size = config.receive_buffer_size,
+                  .may_share_local_hops = !is_edge}) {
     capacity.set_deadline(config.deadline);
   }
 

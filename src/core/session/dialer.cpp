@@ -55,6 +55,11 @@ SiteId Dialer::get_dialed_site(const SocketAddress& address) const {
   return entry == dials_.end() ? SiteId::kNone : entry->second.site;
 }
 
+PeerId Dialer::get_dialed_peer(const SocketAddress& address) const {
+  const auto entry = dials_.find(address);
+  return entry == dials_.end() ? PeerId::kNone : entry->second.peer;
+}
+
 void Dialer::run_timers(TimePoint now) {
   while (context_.can_run_handshake_step()) {
     const auto address = timers_.take_due_key(now);

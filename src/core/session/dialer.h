@@ -23,6 +23,7 @@ class Dialer {
   void stop_dialing(const SocketAddress& address);
   [[nodiscard]] DialStatus get_dial_status(const SocketAddress& address) const;
   [[nodiscard]] SiteId get_dialed_site(const SocketAddress& address) const;
+  [[nodiscard]] PeerId get_dialed_peer(const SocketAddress& address) const;
   void run_timers(TimePoint now);
   [[nodiscard]] TimePoint get_next_time() const { return timers_.get_next_time(); }
 

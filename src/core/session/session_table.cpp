@@ -276,6 +276,10 @@ SiteId SessionTable::get_dialed_site(const SocketAddress& address) const {
   return implementation_->dialer.get_dialed_site(address);
 }
 
+PeerId SessionTable::get_dialed_peer(const SocketAddress& address) const {
+  return implementation_->dialer.get_dialed_peer(address);
+}
+
 void SessionTable::disconnect_peer(TimePoint now, PeerId peer) {
   implementation_->end_session(now, peer, /*should_notify_peer=*/true);
 }

@@ -89,6 +89,8 @@ class SessionTable final : public Endpoint {
   [[nodiscard]] DialStatus get_dial_status(const SocketAddress& address) const;
   // The site of the last peer at a dialed address, or SiteId::kNone if it has had none.
   [[nodiscard]] SiteId get_dialed_site(const SocketAddress& address) const;
+  // The session with the process that has answered at a dialed address, whichever side opened it; or PeerId::kNone.
+  [[nodiscard]] PeerId get_dialed_peer(const SocketAddress& address) const;
   // Notifies the peer, unreliably. Does nothing if `peer` is unknown.
   void disconnect_peer(TimePoint now, PeerId peer);
 

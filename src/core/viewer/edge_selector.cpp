@@ -9,10 +9,10 @@
 namespace viewcast {
 namespace {
 
-// Round trips that differ by less count as equal.
-constexpr Duration kRoundTripResolution = 10ms;
+// An edge counts as equally near within this. The first round trips include the handshakes' waits for each other.
+constexpr Duration kRoundTripTolerance = 25ms;
 // After the first offer, those of the equally near edges arrive within this time.
-constexpr Duration kFirstOfferWaitTime = 40ms;
+constexpr Duration kFirstOfferWaitTime = 60ms;
 constexpr Duration kPollInterval = 20ms;
 // A standby edge has missed two heartbeats by then.
 constexpr Duration kStandbyTimeout = kStandbyEdgeHeartbeatInterval * 9 / 4;
@@ -20,7 +20,7 @@ constexpr Duration kStandbyTimeout = kStandbyEdgeHeartbeatInterval * 9 / 4;
 }  // namespace
 
 void EdgeSelector::add_edge(PeerId edge, Duration round_trip_time) {
-  edges_[edge] = {.distance = round_trip_time / kRoundTripResolution, .tie_break = random_.draw_bits()};
+  edges_[edge] = {.round_trip_time = round_trip_time, .tie_break = random_.draw_bits()};
 }
 
 void EdgeSelector::remove_edge(PeerId edge) {
@@ -45,19 +45,21 @@ TimePoint EdgeSelector::advance(TimePoint now, GatewayChannel& channel) {
 
   const TimePoint min_receive_time =
       std::max(now - kStandbyTimeout, has_failed ? receive_time + kEdgeHeartbeatInterval : kDistantPast);
-  const auto get_rank = [this](PeerId peer) {
-    const Edge& edge = edges_.at(peer);
-    return std::tuple(edge.is_available != true, edge.distance, edge.tie_break);
-  };
-  PeerId best = PeerId::kNone;
+  std::vector<PeerId> candidates;
+  Duration min_round_trip_time = kMaxAudienceDeadline;
   for (const auto& [peer, edge] : edges_) {
     // An edge without a parent still tells the viewer why it gets nothing, which a failed one cannot.
     const bool is_better = edge.is_available == true || (has_failed && edge.is_available.has_value());
-    if (is_better && channel.get_last_receive_time(peer) > min_receive_time &&
-        (best == PeerId::kNone || get_rank(peer) < get_rank(best)))
-      best = peer;
+    if (!is_better || channel.get_last_receive_time(peer) <= min_receive_time) continue;
+    candidates.push_back(peer);
+    if (edge.is_available == true) min_round_trip_time = std::min(min_round_trip_time, edge.round_trip_time);
   }
-  if (best == PeerId::kNone) return now + kPollInterval;
+  if (candidates.empty()) return now + kPollInterval;
+  const PeerId best = std::ranges::min(candidates, {}, [&](PeerId peer) {
+    const Edge& edge = edges_.at(peer);
+    return std::tuple(edge.is_available != true, edge.round_trip_time > min_round_trip_time + kRoundTripTolerance,
+                      edge.tie_break);
+  });
   if (has_selection) channel.send_state(now, selected_edge_, Topic::kEdgeSelection, encode_message(EdgeSelection{}));
   selected_edge_ = best;
   channel.send_state(now, best, Topic::kEdgeSelection, encode_message(EdgeSelection{.term = ++term_}));

@@ -30,7 +30,7 @@ class EdgeSelector {
 
  private:
   struct Edge {
-    int64_t distance = 0;
+    Duration round_trip_time{};
     uint64_t tie_break = 0;
     std::optional<bool> is_available;  // Empty until its first offer.
   };

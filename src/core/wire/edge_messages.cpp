@@ -13,6 +13,13 @@ bool is_valid_stream_demand(const EdgeStreamDemand& demand) {
          std::ranges::all_of(demand.weights, [](float weight) { return weight > 0 && weight <= kMaxAudienceWeight; });
 }
 
+bool is_valid_load(const EdgeLoad& load) {
+  const std::string_view parent_member = std::string_view(load.parent_name).substr(load.parent_name.find(' ') + 1);
+  const bool has_parent_role = load.parent_name.starts_with("gateway ") || load.parent_name.starts_with("edge ");
+  return parse_stream_name(load.name) && has_parent_role && parse_stream_name(parent_member) && load.busy_share >= 0 &&
+         load.busy_share <= 1;
+}
+
 }  // namespace
 
 std::optional<EdgeDemand> parse_edge_demand(ByteSpan bytes) {
@@ -25,6 +32,13 @@ std::optional<EdgeDemand> parse_edge_demand(ByteSpan bytes) {
     return std::nullopt;
   }
   return demand;
+}
+
+std::optional<EdgeLoads> parse_edge_loads(ByteSpan bytes) {
+  std::optional<EdgeLoads> loads = decode_message<EdgeLoads>(bytes);
+  if (!loads || loads->edges.size() > EdgeLoads::kMaxEdgeCount || !std::ranges::all_of(loads->edges, is_valid_load))
+    return std::nullopt;
+  return loads;
 }
 
 }  // namespace viewcast

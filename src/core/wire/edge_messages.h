@@ -37,11 +37,12 @@ struct EdgeOffer {
   bool is_available = false;
   std::string origin_name;          // Of the site of the gateway at the root of the sender's tree.
   bool is_origin_isolated = false;  // That gateway hears no other site.
+  bool is_draining = false;         // The sender, or an edge above it, is about to stop.
   std::vector<EdgeId> path;         // The edges from the origin down to the sender. Empty from a gateway.
 
   bool operator==(const EdgeOffer&) const = default;
   static auto tie_fields(auto& self) {
-    return std::tie(self.is_available, self.origin_name, self.is_origin_isolated, self.path);
+    return std::tie(self.is_available, self.origin_name, self.is_origin_isolated, self.is_draining, self.path);
   }
 };
 
@@ -60,8 +61,11 @@ struct EdgeDemand {
   bool is_selected = false;               // The receiver is the sender's parent. Otherwise `streams` is empty.
   Duration deadline{};                    // The audience's.
   std::vector<EdgeStreamDemand> streams;  // In ascending order.
+  bool is_draining = false;               // The sender is about to stop, so its children need its slot.
 
-  static auto tie_fields(auto& self) { return std::tie(self.is_selected, self.deadline, self.streams); }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.is_selected, self.deadline, self.streams, self.is_draining);
+  }
 };
 
 // Empty if the message is malformed or breaks a limit.
@@ -76,6 +80,35 @@ struct EdgeStatuses {
 
   static auto tie_fields(auto& self) { return std::tie(self.streams, self.site_names); }
 };
+
+// One edge's viewers, for the operator.
+struct EdgeLoad {
+  std::string name;         // "SITE/INDEX".
+  std::string parent_name;  // Such as "gateway hub/0" or "edge eu/1".
+  uint32_t viewer_count = 0;
+  uint32_t limited_count = 0;  // Of viewer_count, those that are refused a layer for their line or the edge's budget.
+  uint32_t stalled_count = 0;  // Of viewer_count, those whose acknowledgement is overdue.
+  BitRate egress_rate;         // To the viewers.
+  float busy_share = 0;        // Of the edge's CPU time, from 0 to 1.
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.name, self.parent_name, self.viewer_count, self.limited_count, self.stalled_count,
+                    self.egress_rate, self.busy_share);
+  }
+};
+
+// Of the sender, and then of the edges below it.
+struct EdgeLoads {
+  static constexpr bool kIsCompact = true;
+  static constexpr size_t kMaxEdgeCount = 256;
+
+  std::vector<EdgeLoad> edges;
+
+  static auto tie_fields(auto& self) { return std::tie(self.edges); }
+};
+
+// Empty if the message is malformed or breaks a limit.
+std::optional<EdgeLoads> parse_edge_loads(ByteSpan bytes);
 
 // A viewer selects one edge at a time. That edge then claims the active GatewayRole with this term.
 struct EdgeSelection {

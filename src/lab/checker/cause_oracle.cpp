@@ -132,6 +132,31 @@ class CauseOracle::Query {
     return have_time_sources(site_index) ? 0 : get_max_path_delay_ms(site_index, viewer_site);
   }
 
+  // The viewer's site, or the origin whose refusal a spectator has got.
+  [[nodiscard]] size_t get_observer_site() const {
+    return scenario_.is_spectator(claim_.viewer) ? peer_site_ : claim_.viewer.site_index;
+  }
+
+  // A spectator's frames must also reach their origin within the space's deadline.
+  [[nodiscard]] double get_deadline_ms() const {
+    const double deadline_ms = to_milliseconds(scenario_.get_deadline(claim_.viewer));
+    const bool is_at_edge =
+        (detail_.cause == "late_frames" || detail_.cause == "missed_instants") && scenario_.sites[peer_site_].is_edge();
+    return is_at_edge ? deadline_ms : std::min(deadline_ms, scenario_.deadline_ms);
+  }
+
+  // Packets bound the clock error of each hop from the origin to a spectator, so it is at most that path's delay.
+  [[nodiscard]] double get_edge_error_ms() const {
+    double error_ms = 0;
+    for (const Link& link : scenario_.links) {
+      const auto [first, second] = link.site_indexes;
+      if (scenario_.sites[first].is_edge() || scenario_.sites[second].is_edge())
+        error_ms = std::max(error_ms, link.settings.delay_ms);
+    }
+    const double last_hop_ms = claim_.viewer.last_hop ? claim_.viewer.last_hop->delay_ms : 0;
+    return scenario_.is_spectator(claim_.viewer) ? (2 * error_ms) + last_hop_ms : 0;
+  }
+
   // Of `site_index` and the viewer's site. Edges use none.
   [[nodiscard]] bool have_time_sources(size_t site_index) const {
     const Site& viewer_site = scenario_.sites[claim_.viewer.site_index];
@@ -159,8 +184,6 @@ class CauseOracle::Query {
            !network_.has_event({0s, window_.end}, std::mem_fn(&Event::is_any_of<SetClock>)) &&
            std::ranges::count_if(scenario_.events, is_delay_change) < 2;
   }
-
-  [[nodiscard]] double get_deadline_ms() const { return to_milliseconds(scenario_.get_deadline(claim_.viewer)); }
 
   [[nodiscard]] double get_max_period_ms() const {
     return get_max_camera_setting([](const CameraSettings& settings) { return 1000 / settings.fps; });
@@ -425,9 +448,10 @@ class CauseOracle::Query {
   // A detour can delay frames by any amount, so the stated delay has only lower bounds: the fastest path, and the
   // deadline.
   [[nodiscard]] std::string refute_lateness(double slack_ms = 0) const {
-    const double max_age_ms = to_milliseconds(detail_.delay) + get_clock_error_ms(source_) + kDelayMarginMs;
+    const double max_age_ms =
+        to_milliseconds(detail_.delay) + get_clock_error_ms(source_) + get_edge_error_ms() + kDelayMarginMs;
     const double min_age_ms = to_milliseconds(claim_.stream.camera.get_settings(claim_.time).publish_delay) +
-                              oracle_.path_delays_.compute_delays_ms(claim_.viewer.site_index, claim_.time)[source_];
+                              oracle_.path_delays_.compute_delays_ms(get_observer_site(), claim_.time)[source_];
     if (max_age_ms < min_age_ms && !has_recent_outage() && !has_recent_event<SetLink, SetCamera>())
       return fmt::format("the fastest path takes {:.0f} ms", min_age_ms);
     return max_age_ms + slack_ms >= get_deadline_ms() ? "" : "that delay meets the deadline";

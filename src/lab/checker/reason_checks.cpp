@@ -180,7 +180,11 @@ class StandingStatusCheck final : public ViewerObserver {
   }
 
   [[nodiscard]] double get_path_delay_ms(size_t source_index, Duration time) const {
-    return path_delays_.compute_delays_ms(state_.viewer.site_index, time)[source_index];
+    // A spectator's way to a fallback site does not depend on the edges of its own.
+    double delay_ms = path_delays_.compute_delays_ms(state_.viewer.site_index, time)[source_index];
+    for (const size_t site_index : state_.viewer.fallback_site_indexes)
+      delay_ms = std::min(delay_ms, path_delays_.compute_delays_ms(site_index, time)[source_index]);
+    return delay_ms;
   }
 
   [[nodiscard]] bool is_reason_false(StreamIndex stream, const history::StreamStatus& status, Duration time) const {

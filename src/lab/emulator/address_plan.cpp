@@ -1,8 +1,20 @@
 #include "lab/emulator/address_plan.h"
 
+#include <algorithm>
+
 namespace viewcast::emulator {
 
 using network_model::Route;
+
+namespace {
+
+// 0 within one site.
+Duration get_link_delay(const network_model::NetworkModel& model, size_t source_site, size_t destination_site) {
+  const network_model::Link* link = model.find_link(network_model::make_site_route(source_site, destination_site));
+  return link == nullptr ? Duration() : from_milliseconds(link->get_settings().delay_ms);
+}
+
+}  // namespace
 
 AddressPlan::AddressPlan(const scenario::Scenario& scenario, std::vector<GatewayAttachment> gateways,
                          const SocketBinder& bind_socket) {
@@ -26,9 +38,11 @@ AddressPlan::AddressPlan(const scenario::Scenario& scenario, std::vector<Gateway
   for (size_t viewer_index = 0; viewer_index < scenario.viewers.size(); ++viewer_index) {
     if (!scenario.viewers[viewer_index].last_hop) continue;
     LastHop& last_hop = last_hops_[viewer_index];
+    last_hop.site_index = scenario.viewers[viewer_index].site_index;
     last_hop.port_index = add_port({}, viewer_index);
+    const std::vector<size_t> site_indexes = scenario.viewers[viewer_index].list_site_indexes();
     for (size_t index = 0; index < gateways.size(); ++index) {
-      if (gateways[index].site_index == scenario.viewers[viewer_index].site_index)
+      if (std::ranges::count(site_indexes, gateways[index].site_index) > 0)
         last_hop.port_index_by_gateway[index] = add_port(index, viewer_index);
     }
   }
@@ -54,7 +68,8 @@ std::optional<Forwarding> AddressPlan::route_datagram(const network_model::Netwo
     return Forwarding{.route = {.kind = Route::Kind::kFromViewer, .source_index = viewer_index},
                       .socket = &get_socket(last_hop.port_index),
                       .destination = receiver.address,
-                      .site_index = receiver.site_index};
+                      .site_index = receiver.site_index,
+                      .added_delay = get_link_delay(model, last_hop.site_index, receiver.site_index)};
   }
   const auto sender = gateway_by_address_.find(source);
   if (sender == gateway_by_address_.end()) return std::nullopt;
@@ -63,11 +78,13 @@ std::optional<Forwarding> AddressPlan::route_datagram(const network_model::Netwo
   const LastHop& last_hop = last_hops_.at(viewer_index);
   const auto sending_port = last_hop.port_index_by_gateway.find(sender->second);
   if (sending_port == last_hop.port_index_by_gateway.end()) return std::nullopt;
-  return Forwarding{.route = {.kind = Route::Kind::kToViewer, .destination_index = viewer_index},
-                    .socket = &get_socket(sending_port->second),
-                    .destination = last_hop.viewer_address,
-                    .site_index = gateways_[sender->second].attachment.site_index,
-                    .sending_gateway = sender->second};
+  return Forwarding{
+      .route = {.kind = Route::Kind::kToViewer, .destination_index = viewer_index},
+      .socket = &get_socket(sending_port->second),
+      .destination = last_hop.viewer_address,
+      .site_index = last_hop.site_index,
+      .sending_gateway = sender->second,
+      .added_delay = get_link_delay(model, gateways_[sender->second].attachment.site_index, last_hop.site_index)};
 }
 
 std::optional<Forwarding> AddressPlan::route_between_gateways(const network_model::NetworkModel& model,

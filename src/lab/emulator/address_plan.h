@@ -36,6 +36,7 @@ struct Forwarding {
   std::optional<size_t> sending_gateway;
   bool is_from_other_machine = false;
   bool is_to_other_machine = false;
+  Duration added_delay{};  // Of the link between a viewer's site and its fallback site.
 };
 
 class AddressPlan {
@@ -47,7 +48,7 @@ class AddressPlan {
               const SocketBinder& bind_socket);
 
   [[nodiscard]] SocketAddress get_public_address(size_t gateway) const { return ports_[gateway].socket.get_address(); }
-  // Where a viewer with a last_hop reaches its site's gateways. Empty for any other viewer.
+  // Where a viewer with a last_hop reaches the gateways or edges of its sites. Empty for any other viewer.
   [[nodiscard]] std::vector<SocketAddress> get_last_hop_addresses(size_t viewer_index) const;
 
   [[nodiscard]] size_t get_gateway_count() const { return gateways_.size(); }
@@ -72,6 +73,7 @@ class AddressPlan {
     std::vector<size_t> port_indexes;  // By NAT generation.
   };
   struct LastHop {
+    size_t site_index = 0;
     size_t port_index = 0;
     std::map<size_t, size_t> port_index_by_gateway;
     SocketAddress viewer_address;  // The source of its latest datagram.

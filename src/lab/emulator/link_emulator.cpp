@@ -128,7 +128,7 @@ void LinkEmulator::forward_packet(const Forwarding& forwarding, std::shared_ptr<
   const auto add_packet = [&](std::shared_ptr<uint8_t[]> packet_bytes) {
     Packet packet{.bytes = std::move(packet_bytes),
                   .socket = forwarding.socket,
-                  .time = transit.arrival_time,
+                  .time = transit.arrival_time + forwarding.added_delay,
                   .destination = forwarding.destination,
                   .route = forwarding.route,
                   .size = static_cast<uint16_t>(size),

@@ -44,6 +44,7 @@ Verdict check_seed(const SearchOptions& options, uint64_t seed) {
 
 scenario::Scenario make_schedule(const SearchOptions& options, uint64_t seed) {
   if (options.has_lasting_faults) return generate_lasting_schedule(seed);
+  if (options.has_audience) return generate_audience_schedule(seed);
   return options.base ? generate_schedule(seed, *options.base) : generate_schedule(seed);
 }
 

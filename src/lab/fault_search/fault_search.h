@@ -15,7 +15,8 @@ struct SearchOptions {
   size_t job_count = 1;
   std::optional<scenario::Scenario> base;  // Takes the place of the drawn topologies and views.
   bool has_lasting_faults = false;         // Selects generate_lasting_schedule, which takes no base.
-  // If not empty, each failing schedule is written there as schedule_SEED.json or lasting_schedule_SEED.json.
+  bool has_audience = false;               // Selects generate_audience_schedule, which takes none either.
+  // If not empty, each failing schedule is written there under its name, such as schedule_SEED.json.
   std::filesystem::path output_directory;
   bool shrinks_failures = false;  // Before writing them.
 };

@@ -11,6 +11,7 @@
 #include "lab/checker/checker.h"
 #include "lab/checker/fault_schedule.h"
 #include "lab/fault_search/air_check.h"
+#include "lab/fault_search/audience_space.h"
 #include "lab/fault_search/field_conditions.h"
 #include "lab/fault_search/invariants.h"
 #include "lab/fault_search/lasting_faults.h"
@@ -33,12 +34,15 @@ struct Invariant {
   Duration tolerance{};      // For how long one violation may last.
 };
 
-constexpr std::array<Invariant, 5> kInvariants{{
+constexpr std::array<Invariant, 8> kInvariants{{
     {"invariant.forwarding_loop", find_forwarding_loop, Duration::max()},
     {"invariant.unbounded_queue", find_unbounded_queue, Duration::max()},
     {"invariant.useless_layer", find_useless_layer, Duration::max(), 2s},
     {"invariant.role_conflict", find_role_conflict, kMeasurementTime + kDrainTime},
     {"invariant.leaked_subscription", find_leaked_subscription, 0s},
+    {"invariant.edge_loop", find_edge_loop, Duration::max(), 1s},
+    {"invariant.second_audience_copy", find_second_audience_copy, kMeasurementTime + kDrainTime},
+    {"liveness.edge_without_parent", find_edge_without_parent, kMeasurementTime + kDrainTime},
 }};
 
 struct HistoryCheck {
@@ -80,11 +84,21 @@ RuleSeverity get_verdict_severity(const Verdict& verdict) {
   return get_rule_severity(verdict.failure_kind);
 }
 
-double compute_recovered_quality(const scenario::Scenario& schedule, const checker::Report& report) {
-  const auto end_second = static_cast<size_t>(schedule.duration_s) - kDrainTime.count();
-  std::vector<double> qualities = report.scores.quality_by_second;
+double compute_measured_quality(const checker::Scores& scores, size_t end_second) {
+  std::vector<double> qualities = scores.quality_by_second;
   qualities.resize(end_second);  // It ends with the last second in which a viewer has a ranking.
   return std::reduce(qualities.end() - kMeasurementTime.count(), qualities.end()) / kMeasurementTime.count();
+}
+
+// With an audience, it is the mean of the studios' and the audience's. The audience is promised only what the studios
+// leave, so it does not count in a space with a scarce uplink.
+double compute_recovered_quality(const scenario::Scenario& schedule, const checker::Report& report) {
+  const auto end_second = static_cast<size_t>(schedule.duration_s) - kDrainTime.count();
+  const double quality = compute_measured_quality(report.scores, end_second);
+  constexpr double kMinAmpleCopyCount = 20;
+  const double min_uplink_mbps = std::ranges::min(schedule.sites, {}, &scenario::Site::uplink_mbps).uplink_mbps;
+  if (!report.audience_scores || min_uplink_mbps < kMinAmpleCopyCount * schedule.stream.mbps) return quality;
+  return (quality + compute_measured_quality(*report.audience_scores, end_second - kAudienceLeadTime.count())) / 2;
 }
 
 // Has the schedule's final links and cameras from time 0. A viewer that leaves for good changes the demand, so it

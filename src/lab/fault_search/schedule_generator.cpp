@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "core/base/error.h"
+#include "lab/fault_search/audience_space.h"
 #include "lab/fault_search/draws.h"
 #include "lab/fault_search/field_conditions.h"
 #include "lab/fault_search/lasting_faults.h"
@@ -187,7 +188,8 @@ void clear_view(double time_s, scenario::Viewer& viewer) {
 
 void add_final_phases(Scenario& scenario, double heal_time_s) {
   const double clear_time_s = heal_time_s + to_seconds(kRecoveryTime + kMeasurementTime);
-  for (scenario::Viewer& viewer : scenario.viewers) clear_view(clear_time_s, viewer);
+  for (scenario::Viewer& viewer : scenario.viewers)
+    clear_view(clear_time_s - (scenario.is_spectator(viewer) ? to_seconds(kAudienceLeadTime) : 0), viewer);
   scenario.duration_s = clear_time_s + to_seconds(kDrainTime);
 }
 
@@ -244,6 +246,21 @@ Scenario generate_lasting_schedule(uint64_t seed) {
   std::ranges::stable_sort(scenario.events, {}, &scenario::Event::time_s);
   for (scenario::Viewer& viewer : scenario.viewers) add_rankings(scenario, heal_time_s, random, viewer);
   add_final_phases(scenario, heal_time_s);
+  return scenario;
+}
+
+Scenario generate_audience_schedule(uint64_t seed) {
+  Scenario scenario = make_empty_schedule(seed, "audience_");
+  Random random(derive_seed(scenario, "audience schedule"));
+  add_stream_settings(scenario, random);
+  add_sites(scenario, random);
+  add_links(scenario, random);
+  add_viewers(scenario, random);
+  add_audience(scenario, compute_capacity_mbps(kAmpleCopyCount), random);
+  add_synchronized_conditions(scenario, random);
+  const double heal_time_s = add_faults(scenario, {.gateway_weight = 2}, random);
+  for (scenario::Viewer& viewer : scenario.viewers) add_rankings(scenario, heal_time_s, random, viewer);
+  add_final_phases(scenario, heal_time_s + to_seconds(kAudienceLeadTime));
   return scenario;
 }
 

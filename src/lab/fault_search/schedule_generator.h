@@ -15,12 +15,17 @@ namespace viewcast::fault_search {
 inline constexpr std::chrono::seconds kRecoveryTime{5};
 inline constexpr std::chrono::seconds kMeasurementTime{2};
 inline constexpr std::chrono::seconds kDrainTime{3};
+inline constexpr std::chrono::seconds kAudienceLeadTime{2};
 
 scenario::Scenario generate_schedule(uint64_t seed);
 
 // Draws a schedule of the second family, which has relays, dial-out sites, at times a large space, and faults that
 // never heal. The last of those starts before kRecoveryTime begins.
 scenario::Scenario generate_lasting_schedule(uint64_t seed);
+
+// Draws a schedule of the third family, which has edges and spectators. Its faults hit those too. The spectators'
+// phases end kAudienceLeadTime before the others', because edges keep their subscriptions for longer.
+scenario::Scenario generate_audience_schedule(uint64_t seed);
 
 // Whether the schedule's name starts with "lasting_". In any other schedule, a fault without an end is not excused.
 bool is_lasting_schedule(const scenario::Scenario& schedule);

@@ -106,6 +106,9 @@ const CommandRegistration kSearchRegistration([](CLI::App& application) {
       ->needs(base);
   command.add_flag("--lasting", options.has_lasting_faults, "Draw faults that never heal, relays and large spaces")
       ->excludes(base);
+  command.add_flag("--audience", options.has_audience, "Draw spaces with edges and spectators")
+      ->excludes(base)
+      ->excludes("--lasting");
   command.add_option("--replay", arguments->schedule_paths, "Check these schedule files instead of searching");
   command.add_option("--export", arguments->exported_seed,
                      "Print this seed's schedule as a scenario instead of searching");

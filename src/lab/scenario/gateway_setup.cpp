@@ -93,17 +93,10 @@ EdgeConfig make_edge_config(const Scenario& scenario, size_t site_index,
   for (const size_t index : parent_indexes) {
     const Site& site = scenario.sites[index];
     if (site.is_edge()) config.viewer_site_names.push_back(site.name);
-    EdgeParentConfig& parent = config.parents.emplace_back(EdgeParentConfig{.site_name = site.name});
-    if (index == site_index || (!site.is_behind_nat && scenario.find_link(site_index, index) != nullptr))
-      parent.addresses = list_site_addresses(scenario, site_index, index, resolve_address);
+    if (site.is_behind_nat && index != site_index) continue;
+    config.parents.push_back({site.name, list_site_addresses(scenario, site_index, index, resolve_address)});
   }
   return config;
-}
-
-std::vector<size_t> list_viewer_sites(const Viewer& viewer) {
-  std::vector<size_t> indexes{viewer.site_index};
-  indexes.insert(indexes.end(), viewer.fallback_site_indexes.begin(), viewer.fallback_site_indexes.end());
-  return indexes;
 }
 
 }  // namespace viewcast::scenario

@@ -20,12 +20,9 @@ GatewayConfig make_gateway_config(const Scenario& scenario, size_t site_index, i
                                   const GatewayAddressResolver& resolve_address);
 
 // Every edge lists the same origins in the same order: the sites with gateways that have a link to an edge site, those
-// without cameras first, then those with the most such links, then the largest uplinks. The edge sites follow. Only the
-// own site and the sites that it has links to get addresses.
+// without cameras first, then those with the most such links, then the largest uplinks. The edge sites follow. No site
+// behind a NAT is listed.
 EdgeConfig make_edge_config(const Scenario& scenario, size_t site_index, const GatewayAddressResolver& resolve_address);
-
-// The sites whose gateways or edges the viewer dials.
-std::vector<size_t> list_viewer_sites(const Viewer& viewer);
 
 SiteLayout make_site_layout(const Site& site);
 

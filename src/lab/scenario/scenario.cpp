@@ -42,6 +42,12 @@ int64_t Rig::find_next_exposure(Duration true_time) const {
   return get_exposure_time(index) < true_time ? index + 1 : index;
 }
 
+std::vector<size_t> Viewer::list_site_indexes() const {
+  std::vector<size_t> indexes{site_index};
+  indexes.insert(indexes.end(), fallback_site_indexes.begin(), fallback_site_indexes.end());
+  return indexes;
+}
+
 std::optional<size_t> Event::find_failed_gateway_site() const {
   if (const auto* fault = std::get_if<GatewayFault>(&action)) return fault->site_index;
   if (const auto* cut = std::get_if<CutGateway>(&action)) return cut->site_index;

@@ -149,6 +149,9 @@ struct Viewer {
   SyncScope sync_scope = SyncScope::kSpace;
   bool accepts_partial_frames = true;         // Otherwise it gets all layers of a frame or none.
   std::vector<size_t> fallback_site_indexes;  // Further edge sites. Each has a link to the viewer's.
+
+  // The sites whose gateways or edges the viewer dials.
+  [[nodiscard]] std::vector<size_t> list_site_indexes() const;
 };
 
 struct SetLink {

@@ -19,10 +19,11 @@ struct SimulatedCertificate {
 
   uint32_t space_id = 0;
   Identity identity;
+  std::optional<int64_t> expiry_time_s;  // That of identity.limits, in a form that the codec has.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.space_id, self.identity.role, self.identity.site_name, self.identity.index,
-                    self.identity.viewer_name, self.identity.limits.site_names);
+                    self.identity.viewer_name, self.identity.limits.site_names, self.expiry_time_s);
   }
 };
 
@@ -73,6 +74,8 @@ class SimulatedHandshake final : public Handshake {
     const auto peer_certificate = decode_message<SimulatedCertificate>(flight);
     if (!peer_certificate || peer_certificate->space_id != certificate_.space_id) return std::nullopt;
     peer_credential_ = {peer_certificate->identity, get_simulated_serial(peer_certificate->identity)};
+    if (const std::optional<int64_t> time_s = peer_certificate->expiry_time_s)
+      peer_credential_.identity.limits.expiry_time = std::chrono::sys_seconds(std::chrono::seconds(*time_s));
     return flight_number == 2 ? make_flight(flight_number) : ByteVector{};
   }
 
@@ -123,7 +126,9 @@ class SimulatedSecurityProvider final : public SecurityProvider {
 }  // namespace
 
 std::unique_ptr<SecurityProvider> create_simulated_security_provider(const Identity& identity, uint32_t space_id) {
-  return std::make_unique<SimulatedSecurityProvider>(SimulatedCertificate{space_id, identity});
+  SimulatedCertificate certificate{space_id, identity};
+  if (identity.limits.expiry_time) certificate.expiry_time_s = identity.limits.expiry_time->time_since_epoch().count();
+  return std::make_unique<SimulatedSecurityProvider>(std::move(certificate));
 }
 
 CredentialSerial get_simulated_serial(const Identity& identity) {

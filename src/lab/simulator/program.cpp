@@ -160,7 +160,7 @@ ClientHost make_client_host(const ProgramEnvironment& environment) {
   const scenario::Scenario& scenario = *environment.scenario;
   const auto viewer_index = scenario.find_viewer(environment.identity.viewer_name);
   for (const size_t site_index : viewer_index&& environment.identity.role == Role::kViewer
-                                     ? list_viewer_sites(scenario.viewers[*viewer_index])
+                                     ? scenario.viewers[*viewer_index].list_site_indexes()
                                      : std::vector{environment.site_index}) {
     for (int index = 0; index < scenario.sites[site_index].gateway_count; ++index)
       host.gateway_addresses.push_back(resolve_gateway_address(environment.site_index, site_index, index));

@@ -1,5 +1,5 @@
 viewcast_add_module(testbed
-  DEPENDS viewcast_time_source viewcast_base viewcast_checker viewcast_config viewcast_emulator viewcast_files viewcast_history viewcast_log
+  DEPENDS viewcast_time_source viewcast_base viewcast_checker viewcast_config viewcast_edge viewcast_emulator viewcast_files viewcast_history viewcast_log
           viewcast_runtime viewcast_scenario viewcast_security viewcast_view viewcast_volumetric viewcast_wire viewcast_workload)
 add_custom_command(OUTPUT demo_scenario.inc
   COMMAND ${CMAKE_COMMAND} -E echo_append "R\"json(" > demo_scenario.inc

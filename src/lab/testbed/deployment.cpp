@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "core/base/error.h"
 #include "core/view/stage_placement.h"
+#include "daemon/config/edge_file.h"
 #include "lab/history/history_files.h"
 #include "lab/scenario/gateway_setup.h"
 #include "lab/scenario/scenario_file.h"
@@ -25,6 +27,7 @@ scenario::Scenario extract_client_scenario(const scenario::Scenario& scenario, s
   part.links.clear();
   part.events.clear();
   std::erase_if(part.viewers, [&](const scenario::Viewer& viewer) { return viewer.site_index != site_index; });
+  for (scenario::Viewer& viewer : part.viewers) viewer.fallback_site_indexes.clear();
   for (const scenario::Event& event : scenario.events) {
     const auto* change = std::get_if<scenario::SetCamera>(&event.action);
     if (change != nullptr && scenario.find_source_site(change->stream) == site_index) part.events.push_back(event);
@@ -46,7 +49,8 @@ class DeploymentWriter {
     fs::create_directories(inputs_.run_directory / "logs");
     const std::vector<GatewayPlacement>& gateways = inputs_.placement.get_gateways();
     for (size_t number = 0; number < gateways.size(); ++number) {
-      if (gateways[number].is_local) add_gateway(number);
+      if (!gateways[number].is_local) continue;
+      scenario_.sites[gateways[number].site_index].is_edge() ? add_edge(number) : add_gateway(number);
     }
     for (size_t site_index = 0; site_index < scenario_.sites.size(); ++site_index) {
       if (!inputs_.placement.has_local_clients(site_index)) continue;
@@ -124,6 +128,32 @@ class DeploymentWriter {
     append_arguments({stem + ".toml", "--statistics-file", plan.statistics_path});
   }
 
+  void add_edge(size_t number) {
+    const GatewayPlacement& edge = inputs_.placement.get_gateways()[number];
+    const std::string stem =
+        add_process("edge", fmt::format("{}/{}", scenario_.sites[edge.site_index].name, edge.gateway_index),
+                    edge.site_index, {.role = Role::kEdge, .index = static_cast<uint16_t>(edge.gateway_index)});
+    const EdgeConfig config = scenario::make_edge_config(scenario_, edge.site_index,
+                                                         std::bind_front(&DeploymentWriter::resolve_gateway, this));
+    EdgeFile file{
+        .listen_address = edge.listen_address,
+        .credential_file = fs::path(stem + ".pem").filename(),
+        .capacity = {.uplink_capacity = config.uplink_capacity, .downlink_capacity = config.downlink_capacity},
+        .viewer_site_names = config.viewer_site_names,
+        .audience = {.deadline = config.deadline, .is_public = true}};
+    for (const EdgeParentConfig& parent : config.parents) {
+      AddressTexts::Peer& peer = file.parents.emplace_back(AddressTexts::Peer{.site_name = parent.site_name});
+      std::ranges::transform(parent.addresses, std::back_inserter(peer.addresses), format_socket_address);
+    }
+    write_text_file(stem + ".toml", format_edge_file(file));
+    ProcessPlan& plan = plans_.back();
+    plan.role = Role::kGateway;
+    plan.gateway_number = number;
+    plan.command.niceness = kGatewayNiceness;
+    plan.command.has_fixed_layout = false;
+    append_arguments({stem + ".toml"});
+  }
+
   void add_client_arguments(const std::string& stem, size_t site_index, std::vector<SocketAddress> addresses,
                             const fs::path& history_path) {
     if (addresses.empty()) {
@@ -151,6 +181,8 @@ class DeploymentWriter {
 
   void add_viewer(size_t viewer_index) {
     const scenario::Viewer& viewer = scenario_.viewers[viewer_index];
+    if (!viewer.fallback_site_indexes.empty() && !viewer.last_hop)
+      throw InputError(fmt::format("viewer {}: the testbed needs a last_hop for fallback_sites", viewer.name));
     const std::string stem =
         add_process("viewer", viewer.name, viewer.site_index, {.role = Role::kViewer, .viewer_name = viewer.name});
     add_client_arguments(

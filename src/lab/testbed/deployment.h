@@ -16,8 +16,8 @@ namespace viewcast::testbed {
 inline constexpr const char* kOwnExecutable = "/proc/self/exe";
 
 struct ProcessPlan {
-  Role role = Role::kGateway;
-  std::string name;  // "SITE/INDEX" for a gateway or a camera, or the viewer's name.
+  Role role = Role::kGateway;  // Also for an edge, which is placed, started and hit by faults as a gateway is.
+  std::string name;            // "SITE/INDEX" for a gateway or a camera, or the viewer's name.
   size_t site_index = 0;
   Command command;
   size_t gateway_number = 0;              // For a gateway, its index in Placement::get_gateways.

@@ -157,7 +157,7 @@ TrackScore TrackWorkload::score_track(const PublisherRecord& publisher, const Su
                                       Duration start_time, Duration end_time) const {
   const auto is_inside = [&](Duration time) { return time >= start_time && time < end_time; };
   TrackScore score{.published_count = static_cast<size_t>(std::ranges::count_if(publisher.capture_times, is_inside))};
-  const Duration deadline = from_milliseconds(simulation_.get_scenario().deadline_ms);
+  const Duration deadline = simulation_.get_scenario().get_deadline({.site_index = subscriber.site_index});
   const auto entry = subscriber.deliveries.find(get_track_id(publisher));
   const TrackDelivery* previous = nullptr;
   Duration previous_capture_time = start_time;

@@ -90,6 +90,23 @@ TEST(EdgeFailover, AnEdgeThatIsCutOffFromTheOriginAttachesBelowAnotherSite) {
   EXPECT_EQ(run.get_edge_status(kEdgeSiteIndex, 0).parent_name, "edge us/0");
 }
 
+TEST(EdgeFailover, AnEdgeThatDrainsYieldsAStudiosOnlySlotToItsChild) {
+  Scenario scenario = scenario::make_mesh_scenario(2);
+  const size_t site_index = add_edge_site(scenario, "eu", 2, {0});
+  for (int index = 0; index < 6; ++index) add_spectator(scenario, site_index, {"a/1", "b/2"});
+  AudienceRun probe(scenario);
+  probe.simulation.run_until(3s);
+  const int upper_index = probe.get_edge_status(site_index, 0).depth == 1 ? 0 : 1;
+  scenario.events.push_back({.time_s = 3, .action = GatewayFault{site_index, upper_index, Signal::kTerminate}});
+  AudienceRun run(scenario);
+  for (Duration time = 3s; time < 4s; time += 5ms) {
+    run.simulation.run_until(time);
+    ASSERT_EQ(run.get_edge_status(site_index, 1 - upper_index).state, EdgeState::kServing) << to_seconds(time);
+  }
+  EXPECT_LT(run.finish_audience_run().audience_scores->blank_ms.max, 200);
+  EXPECT_EQ(run.get_edge_status(site_index, 1 - upper_index).parent_name, "gateway a/0");
+}
+
 TEST(EdgeFailover, AChainOfEdgesDeliversEveryFrameWhileItsMiddleDrains) {
   Scenario scenario = make_show_scenario();
   scenario.viewers.resize(2);
@@ -102,6 +119,11 @@ TEST(EdgeFailover, AChainOfEdgesDeliversEveryFrameWhileItsMiddleDrains) {
   EXPECT_EQ(run.count_missed_frames(2s, 7s), 0);
   EXPECT_EQ(run.get_edge_status(leaf_index, 0).parent_name, "edge eu/0");
   EXPECT_EQ(run.get_edge_status(leaf_index, 0).depth, 2);
+  const std::vector<EdgeLoad> loads = run.get_status(kRelayIndex, 0).edges;
+  const auto leaf = std::ranges::find(loads, "leaf/0", &EdgeLoad::name);
+  ASSERT_NE(leaf, loads.end());
+  EXPECT_EQ(leaf->parent_name, "edge eu/0");
+  EXPECT_EQ(leaf->viewer_count, 1);
 }
 
 }  // namespace

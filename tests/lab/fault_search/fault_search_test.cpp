@@ -43,6 +43,29 @@ TEST(ScheduleGenerator, SchedulesAreValidScenariosAndCoverEveryKindOfEvent) {
   EXPECT_EQ(action_indexes.size(), std::variant_size_v<scenario::Action>);
 }
 
+TEST(ScheduleGenerator, AudienceSchedulesAreValidScenariosWithEdgeFaults) {
+  size_t edge_fault_count = 0;
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    const std::string text = format_scenario(generate_audience_schedule(seed));
+    std::vector<std::string> warnings;
+    const Scenario schedule = scenario::parse_scenario(text, "schedule", warnings);
+    ASSERT_EQ(nlohmann::json::parse(format_scenario(schedule)), nlohmann::json::parse(text));
+    ASSERT_THAT(warnings, testing::IsEmpty());
+    edge_fault_count += std::ranges::count_if(schedule.events, [&](const scenario::Event& event) {
+      const std::optional<size_t> site_index = event.find_failed_gateway_site();
+      return site_index && schedule.sites[*site_index].is_edge();
+    });
+  }
+  EXPECT_GT(edge_fault_count, 50);
+}
+
+TEST(ScheduleCheck, TheFirstAudienceSchedulesPass) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    const Verdict verdict = check_schedule(generate_audience_schedule(seed));
+    EXPECT_EQ(verdict.failure_kind, "") << "seed " << seed << ": " << verdict.detail;
+  }
+}
+
 TEST(ScheduleGenerator, LastingSchedulesAreValidScenariosAndCoverEachSizeThreshold) {
   size_t pair_cut_count = 0;
   size_t large_space_count = 0;

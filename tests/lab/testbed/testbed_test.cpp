@@ -102,6 +102,28 @@ TEST_F(TestbedTest, DeliversFramesAndRestartsAKilledGateway) {
   EXPECT_THAT(find_processes(), testing::IsEmpty());
 }
 
+TEST_F(TestbedTest, ASpectatorMovesToItsFallbackSiteWhenItsEdgeIsKilled) {
+  scenario_.audience_deadline_ms = 1500;
+  for (const char* name : {"eu", "us"}) {
+    scenario_.links.push_back({{1, scenario_.sites.size()}, {.mbps = 100, .delay_ms = 10}});
+    scenario_.sites.push_back({.name = name,
+                               .uplink_mbps = 100,
+                               .downlink_mbps = 100,
+                               .gateway_count = 1,
+                               .role = scenario::SiteRole::kEdge});
+  }
+  scenario_.links.push_back({{2, 3}, {.mbps = 100, .delay_ms = 30}});
+  scenario::Viewer& spectator = scenario::add_viewer(scenario_, 2, {"a/0"});
+  spectator.last_hop = {.mbps = 50, .delay_ms = 5};
+  spectator.fallback_site_indexes = {3};
+  scenario_.warmup_s = 3;
+  scenario_.events.push_back({.time_s = 1, .action = scenario::GatewayFault{.site_index = 2, .gateway_index = 0}});
+  ASSERT_EQ(wait_for_exit(*start_testbed()), 0) << read_output();
+  expect_genuine_frames();
+  const checker::Report report = checker::check_run(scenario_, history::read_run_history(directory_ / "run"));
+  EXPECT_GT(report.audience_scores.value().view_quality, 0);
+}
+
 TEST_F(TestbedTest, RestartEmptiesTheStateDirectoryUnlessTheEventKeepsIt) {
   scenario_.duration_s = 600;
   for (int time_s = 1; time_s < scenario_.duration_s; ++time_s) {

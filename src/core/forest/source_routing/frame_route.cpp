@@ -18,7 +18,7 @@ std::vector<ChildEdge> split_route(std::span<const RouteHop> route) {
                      .priority = hop.value.get_value(),
                      .deadline_delay = hop.deadline_ms * 1ms,
                      .target_delay = hop.target_ms * 1ms,
-                     .is_speculative = hop.is_speculative,
+                     .is_speculative = hop.is_speculative || hop.value.get_value() < kMaxEdgeValue,
                      .preferred_delay = hop.target_ms * 1ms,
                      .route = writer.take_bytes()});
     route = route.subspan(1 + descendants.size());

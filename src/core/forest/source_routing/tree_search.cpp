@@ -5,6 +5,7 @@
 #include <ranges>
 #include <utility>
 
+#include "core/forest/forest_types.h"
 #include "core/forest/source_routing/shortest_paths.h"
 
 namespace viewcast {
@@ -110,23 +111,29 @@ void TreeSearch::improve_trees() {
   shed_overload();
   max_visited_copy_count_ = load_.get_visited_copy_count() + kMaxVisitedCopyCount;
   std::vector<Position> positions;
+  std::vector<Position> edge_positions;  // They get only the capacity and the evaluations that the others leave.
   for (const RoutedTrack& track : tracks_) {
     for (SiteIndex site = 0; site < load_.get_site_count(); ++site) {
       const RoutedCopy* copy = copies_[track.index].find_copy(site);
       const float value = copy != nullptr ? copy->value : track.values[site];
       // The random factor gives every position its turn when the evaluations do not suffice for all.
-      if (value > 0 && track.is_reviewed[site])
-        positions.push_back({static_cast<float>(random_.draw_uniform()) * track.rate / value, &track, site});
+      if (value <= 0 || !track.is_reviewed[site]) continue;
+      (value < kMaxEdgeValue ? edge_positions : positions)
+          .push_back({static_cast<float>(random_.draw_uniform()) * track.rate / value, &track, site});
     }
   }
-  std::ranges::stable_sort(positions, {}, &Position::order);
-  for (const Position& position : positions) {
-    if (has_work_budget()) improve_position(*position.track, position.site);
-  }
+  for (auto* list : {&positions, &edge_positions}) std::ranges::stable_sort(*list, {}, &Position::order);
+  const auto improve_positions = [this](const std::vector<Position>& list) {
+    for (const Position& position : list) {
+      if (has_work_budget()) improve_position(*position.track, position.site);
+    }
+  };
+  improve_positions(positions);
   for (const Position& position : positions) {
     if (has_work_budget() && position.track->values[position.site] > 0 && !position.track->tree.contains(position.site))
       try_exchange(*position.track, position.site);
   }
+  improve_positions(edge_positions);
 }
 
 bool TreeSearch::has_work_budget() const {

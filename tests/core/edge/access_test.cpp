@@ -1,0 +1,197 @@
+// What an edge may do and get, against a production studio and scripted peers.
+#include <gmock/gmock.h>
+
+#include "core/edge/edge.h"
+#include "core/privacy/air_studio.h"
+
+namespace viewcast::gateway_test {
+namespace {
+
+constexpr size_t kEdgeSiteIndex = 7;
+
+Identity make_edge_identity(uint16_t index) {
+  return {.role = Role::kEdge, .site_name = "eu", .index = index};
+}
+
+// Its host has one browser, which ranks both cameras of site 0.
+struct EdgeNode final : Node {
+  EdgeNode(const SocketAddress& node_address, const EdgeConfig& config, uint64_t seed)
+      : Node(node_address, make_edge_identity(0), seed * 7919ms), edge(config, *security, *this, seed) {
+    LastHopReport report;
+    for (const uint16_t camera_index : {0, 1}) {
+      report.demand_change.streams[make_stream(0, camera_index)] = {
+          .listing_count = 1, .viewer_counts = {1}, .weights = {kFirstRankWeight}};
+    }
+    edge.receive_report(get_time(), report);
+  }
+
+  Endpoint& get_endpoint() override { return edge; }
+
+  // Returns the number of frames of each camera since the previous call.
+  std::array<size_t, 2> take_frame_counts() {
+    std::array<size_t, 2> counts{};
+    for (const LastHopInput& input : edge.take_inputs()) {
+      if (const auto* frame = std::get_if<SharedFramePointer>(&input)) ++counts.at((*frame)->info.track.camera_index);
+      if (const auto* update = std::get_if<UpstreamStatuses>(&input)) {
+        for (const StreamStatus& status : update->streams) causes.at(status.stream.camera_index) = status.detail.cause;
+      }
+    }
+    return counts;
+  }
+
+  Edge edge;
+  std::array<RefusalCause, 2> causes{};
+};
+
+// The edge is directly below the studio, on the studio's own address, so nothing but its role makes it an outsider.
+class EdgeAccessTest : public AirStudioTest {
+ protected:
+  EdgeAccessTest() {
+    edge_ = &network_.add_node<EdgeNode>(
+        edge_address_, EdgeConfig{.parents = {{make_site_name(0), {make_address(0, 0), make_address(0, 1)}},
+                                              {"eu", {edge_address_, make_address(kEdgeSiteIndex, 1)}}}});
+    confirm_command(0, /*is_off_air=*/false);
+    publish_after_settling();
+    edge_->take_frame_counts();
+  }
+
+  Counts publish_to_edge() {
+    publish_frames();
+    return edge_->take_frame_counts();
+  }
+
+  ScriptedPeer& connect_to_edge(const Identity& identity) {
+    ScriptedPeer& peer = network_.connect_peer(*edge_, identity);
+    run_for(200ms);
+    return peer;
+  }
+
+  void cut_edge() {
+    for (const size_t index : {0, 1}) cut_paths_.emplace(edge_address_, make_address(0, index));
+  }
+
+  static constexpr Counts kAllFrames{kFrameCount, kFrameCount};
+  SocketAddress edge_address_ = make_address(0, 50);
+  EdgeNode* edge_ = nullptr;
+};
+
+TEST_P(EdgeAccessTest, AirOffHoldsForTheAudienceAndIsNamed) {
+  ASSERT_EQ(publish_to_edge(), kAllFrames);
+  confirm_command(0, /*is_off_air=*/true, /*camera_index=*/1);
+  EXPECT_EQ(publish_to_edge(), (Counts{kFrameCount, 0}));
+  EXPECT_THAT(edge_->causes, testing::ElementsAre(RefusalCause::kNone, RefusalCause::kOffAir));
+  confirm_command(0, /*is_off_air=*/true);
+  EXPECT_EQ(publish_to_edge(), Counts{});
+  confirm_command(0, /*is_off_air=*/false);
+  publish_to_edge();
+  EXPECT_EQ(publish_to_edge(), kAllFrames);
+}
+
+TEST_P(EdgeAccessTest, AirOffNeedsNoAnswerFromAnEdgeThatIsCutOff) {
+  cut_edge();
+  confirm_command(0, /*is_off_air=*/true);
+  EXPECT_EQ(publish_to_edge(), Counts{});
+  EXPECT_THAT(edge_->causes, testing::Each(RefusalCause::kNoFrames));
+  // The gateway's cache holds private frames when the edge returns.
+  cut_paths_.clear();
+  EXPECT_EQ(publish_to_edge(), Counts{});
+  EXPECT_THAT(edge_->causes, testing::Each(RefusalCause::kOffAir));
+}
+
+TEST_P(EdgeAccessTest, AnEdgeCredentialPublishesAndCommandsNothing) {
+  ScriptedPeer& thief = network_.connect_peer(*gateways_[0], make_edge_identity(5));
+  run_for(500ms);
+  ASSERT_NE(thief.gateway, PeerId::kNone);
+  thief.publish_frame(make_stream(1, 0));
+  const std::array topics{Topic::kCameraState, Topic::kAirReport,       Topic::kSiteRecord,   Topic::kGridPhase,
+                          Topic::kViewRequest, Topic::kDataPublication, Topic::kViewerReport, Topic::kForestPeering};
+  for (const Topic topic : topics) thief.send_state(topic, ViewerReport{});
+  run_for(200ms);
+  EXPECT_EQ(gateways_[0]->get_drop_count("unauthorized_frame"), 1);
+  EXPECT_EQ(gateways_[0]->get_drop_count("unauthorized_message"), topics.size());
+}
+
+TEST_P(EdgeAccessTest, OnlyAnEdgeMaySendADemandAndAMalformedOneIsCounted) {
+  const EdgeDemand demand{.is_selected = true, .deadline = 600ms, .streams = {{make_stream(0, 0), {1}}}};
+  connect_viewer(*gateways_[0], 0).send_state(Topic::kEdgeDemand, demand);
+  network_.connect_peer(*gateways_[0], make_edge_identity(5))
+      .send_state(Topic::kEdgeDemand, EdgeDemand{.is_selected = true, .streams = {{make_stream(0, 0), {-1}}}});
+  run_for(200ms);
+  EXPECT_EQ(gateways_[0]->get_drop_count("unauthorized_message"), 1);
+  EXPECT_EQ(gateways_[0]->get_drop_count("malformed_message"), 1);
+}
+
+TEST_P(EdgeAccessTest, AStudioFeedsOnlyOneEdge) {
+  ScriptedPeer& second = network_.connect_peer(*gateways_[0], make_edge_identity(5));
+  second.transport.set_heartbeat_interval(second.gateway, kEdgeHeartbeatInterval);
+  second.send_state(Topic::kEdgeDemand,
+                    EdgeDemand{.is_selected = true, .deadline = 600ms, .streams = {{make_stream(0, 0), {1}}}});
+  EXPECT_EQ(publish_to_edge(), kAllFrames);
+  EXPECT_THAT(second.frame_counts, testing::IsEmpty());
+  cut_edge();
+  publish_frames();
+  EXPECT_GT(second.frame_counts[make_stream(0, 0)], kFrameCount / 2);
+}
+
+TEST_P(EdgeAccessTest, AnEdgeAtAnUnlistedAddressDoesNotBecomeAParent) {
+  cut_edge();
+  ScriptedPeer& thief = connect_to_edge(make_edge_identity(1));
+  thief.transport.set_heartbeat_interval(thief.gateway, kEdgeHeartbeatInterval);
+  thief.send_state(Topic::kGatewayRole, ClientGatewayRole{.role = {.is_active = true, .term = 1}});
+  thief.send_state(
+      Topic::kEdgeOffer,
+      EdgeOffer{.is_available = true, .origin_name = make_site_name(0), .path = {{make_site_id("eu"), 1}}});
+  run_for(1s);
+  thief.publish_frame(make_stream(0, 0));
+  EXPECT_EQ(publish_to_edge(), Counts{});
+  EXPECT_EQ(edge_->edge.get_state(), EdgeState::kNoParent);
+}
+
+TEST_P(EdgeAccessTest, AnEdgeAcceptsOnlyViewersOfEdgeSites) {
+  EXPECT_NE(connect_to_edge({Role::kViewer, "eu", 0, "guest"}).gateway, PeerId::kNone);
+  EXPECT_EQ(connect_to_edge({Role::kViewer, make_site_name(0), 0, "wall"}).gateway, PeerId::kNone);
+  EXPECT_EQ(connect_to_edge({Role::kCamera, "eu", 0}).gateway, PeerId::kNone);
+}
+
+TEST_P(EdgeAccessTest, ANativeViewersLimitsApply) {
+  constexpr std::chrono::sys_seconds kExpiryTime{1000s};
+  edge_->edge.set_wall_time(kExpiryTime - 1s);
+  const auto start_viewer = [&](const char* name, const ViewerLimits& limits) -> ScriptedPeer& {
+    ScriptedPeer& viewer = connect_to_edge({Role::kViewer, "eu", 0, name, limits});
+    viewer.send_state(Topic::kEdgeSelection, EdgeSelection{.term = 1});
+    viewer.send_state(Topic::kViewRequest, ViewRequest{.view_id = 1, .ranking = {make_stream(0, 0)}});
+    return viewer;
+  };
+  ScriptedPeer& expiring = start_viewer("expiring", {.expiry_time = kExpiryTime});
+  ScriptedPeer& excluded = start_viewer("excluded", {.site_names = {make_site_name(1)}});
+  publish_frames();
+  EXPECT_GE(std::exchange(expiring.frame_counts[make_stream(0, 0)], 0), kFrameCount);
+  edge_->edge.set_wall_time(kExpiryTime);
+  run_for(200ms);
+  publish_frames();
+  for (ScriptedPeer* viewer : {&expiring, &excluded}) {
+    EXPECT_EQ(viewer->frame_counts[make_stream(0, 0)], 0);
+    EXPECT_EQ(viewer->find_message<ViewStatus>(Topic::kViewStatus).value().streams.at(0).detail.cause,
+              RefusalCause::kNotPermitted);
+  }
+}
+
+TEST_P(EdgeAccessTest, RevocationsReachAnEdgesViewersAndEndAnEdge) {
+  const Identity identity{Role::kViewer, "eu", 0, "guest"};
+  ScriptedPeer& viewer = connect_to_edge(identity);
+  const auto revoke = [&](uint64_t version, const Identity& member) {
+    gateways_[0]->gateway.update_revocation_list(
+        gateways_[0]->get_time(), make_simulated_revocation_list(version, std::array{get_simulated_serial(member)}));
+    run_for(1s);
+  };
+  revoke(1, identity);
+  EXPECT_EQ(viewer.gateway, PeerId::kNone);
+  revoke(2, make_edge_identity(0));
+  EXPECT_EQ(publish_to_edge(), Counts{});
+  EXPECT_THAT(edge_->edge.get_status(edge_->get_time()).parent_error, testing::HasSubstr("revoked"));
+}
+
+INSTANTIATE_TEST_SUITE_P(StartsOffAir, EdgeAccessTest, testing::Values(true));
+
+}  // namespace
+}  // namespace viewcast::gateway_test
