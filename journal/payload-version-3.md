@@ -72,3 +72,11 @@ waits for the gather's loads. Untried: two interleaved coders, and a run mode fo
 
 **A cost.** A whole room of 640 by 480 pixels without a size limit takes 151 kB, 47 ms to encode and 29 ms to decode on the
 busy machine. Version 2 needed about a quarter of that time.
+
+## Through gateways
+
+[The manual](../docs/benchmarks.md#pictures) has the table. On whole rooms, version 2 was 6 dB behind advised x264; on
+persons without a background, version 3 is 7 to 8 dB ahead. Three things favour it there. A turn needs no key frame, so
+rank 1 is sharp 99.6% of the time against 95%. x264's preview has a quarter of the resolution. And x264 subsamples chroma.
+Its black background was unfair to it: on the layout `near`, filling the background raises it from 33.9 to 35.0 dB at a
+link scale of 0.2, and from 29.3 to 30.7 dB at 0.05. One of the 24 runs, of x264, reported cameras that were too slow.

@@ -19,11 +19,13 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
-from depth_video import FRAMES_PER_SECOND
+import numpy as np
+from depth_video import FRAMES_PER_SECOND, Array
 from picture_camera import ENCODERS, VIDEO_ENCODERS, Camera
 from picture_scores import compute_scores, measure_errors
 from picture_viewer import Viewer
 from recordings import Recording, read_recording
+from scipy import ndimage
 
 from viewcast_tools.local_site import wait_until
 
@@ -159,8 +161,13 @@ def measure_run(recordings: list[Recording], run: dict[str, Any], duration_s: in
     return compute_scores(records, errors, layer_count)
 
 
+def fill_background(depths: Array, colors: Array) -> Array:
+    """Gives the background the nearest foreground colour, smoothed, so that a video encoder codes no silhouette."""
+    rows, columns = ndimage.distance_transform_edt(depths == 0, return_distances=False, return_indices=True)
+    return np.where((depths > 0)[..., None], colors, ndimage.gaussian_filter(colors[rows, columns], (4, 4, 0)))
+
+
 def halve_resolution(recording: Recording) -> Recording:
-    """The background becomes black, as a camera's would before a video encoder."""
     camera = recording.camera
     return Recording(
         replace(
@@ -171,7 +178,7 @@ def halve_resolution(recording: Recording) -> Recording:
             principal_point_pixels=[value / 2 for value in camera.principal_point_pixels],
         ),
         [
-            (depths[::2, ::2].copy(), (colors * (depths > 0)[..., None])[::2, ::2].copy())
+            (depths[::2, ::2].copy(), fill_background(depths[::2, ::2], colors[::2, ::2]))
             for depths, colors in recording.pictures
         ],
     )
