@@ -22,3 +22,14 @@ tracks whose first copies overfill a line. All figures are from the simulator, o
 - Messages of 8,192 bytes on a 1 Mbps line with a queue of 15 to 21 ms: 35 of 60 arrive in time.
 - A crash at either end of a link of 168 or 178 ms lost no message in the simulator, so the loss that was seen there on
   real processes is unexplained.
+
+## False congestion signals
+
+Two simulator tests failed for a third of their seeds, which an unrelated change of message sizes exposed.
+
+| Cause | Change | Failing seeds before, after |
+| --- | --- | --- |
+| A capacity probe's queue of 20 to 40 ms halved the hop's rate for seconds. The standby then lacked its copies at a crash | A queue counts only above 50 ms, or after 250 ms | 4 of 12, 1 of 18 |
+| At 30% loss, an estimate needs over 2 s to recover from a dip, so a track that fitted was refused | An estimate that grows by 20% restarts the 2 s | 4 of 12, 2 of 18 |
+
+The remaining seeds were not traced.

@@ -16,6 +16,9 @@ constexpr Duration kMinAcknowledgementInterval = 20ms;
 constexpr Duration kMinQueueDelay = 20ms;
 // The frames of one tick cause a shorter queue.
 constexpr Duration kMinQueueDuration = 60ms;
+// The capacity estimator's probes cause a queue within both of these. It must not cost the standby its copies.
+constexpr Duration kMaxProbeQueueDelay = 50ms;
+constexpr Duration kMaxProbeQueueDuration = 250ms;
 // A delay that the decreases of this time have not removed is not caused by the tracks. It may be a longer route.
 constexpr Duration kMaxQueueDuration = 5s;
 constexpr double kDecreaseRatio = 0.5;
@@ -81,7 +84,9 @@ void DataHop::record_acknowledgement(TimePoint now, TimePoint send_time) {
     min_round_trip_time_ = round_trip_time;
   const bool is_delayed = round_trip_time > min_round_trip_time_ + kMinQueueDelay;
   queue_start_time_ = is_delayed ? std::min(queue_start_time_, send_time) : kNever;
-  if (has_queue() && send_time > decrease_time_) {
+  const bool exceeds_probe = has_queue() && (round_trip_time > min_round_trip_time_ + kMaxProbeQueueDelay ||
+                                             send_time > queue_start_time_ + kMaxProbeQueueDuration);
+  if (exceeds_probe && send_time > decrease_time_) {
     congestion_limit_ =
         std::max(kMinRateLimit, std::min(get_rate_limit(), total_meter_.get_rate(now)) * kDecreaseRatio);
     decrease_time_ = now;

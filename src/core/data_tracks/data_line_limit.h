@@ -26,6 +26,10 @@ class DataLineLimit {
     share_ = capacity * kDataLineShare;
     const Duration interval = std::min<Duration>(now - std::exchange(update_time_, now), kMinOverloadDuration / 4);
     if (first_copy_rate > share_) {
+      if (overload_duration_ == 0us || (!get_limit() && share_ > reference_share_ * kMinRecoveryRatio)) {
+        reference_share_ = share_;
+        overload_duration_ = {};
+      }
       overload_duration_ = std::min(overload_duration_ + interval, kMinOverloadDuration);
       if (overload_duration_ == kMinOverloadDuration) overload_rate_ = std::max(overload_rate_, first_copy_rate);
     } else if (!get_limit()) {
@@ -39,7 +43,11 @@ class DataLineLimit {
   }
 
  private:
+  // An estimate that has grown by this ratio since the overload began is still recovering, so the overload begins anew.
+  static constexpr double kMinRecoveryRatio = 1.2;
+
   BitRate share_;
+  BitRate reference_share_;       // At the start of the overload.
   BitRate overload_rate_;         // Of the first copies that caused the limit, or 0.
   Duration overload_duration_{};  // Falls only without a limit, so a failed retry soon restores the limit.
   TimePoint update_time_ = kDistantPast;
