@@ -88,8 +88,9 @@ void NativeViewers::update_viewer(TimePoint now, PeerId peer, Viewer& viewer) {
 }
 
 void NativeViewers::open_session(TimePoint now, PeerId peer, Viewer& viewer, Viewer::Service service) {
-  std::vector<SiteId> permitted_sites;
-  for (const std::string& name : viewer.identity.limits.site_names) permitted_sites.push_back(make_site_id(name));
+  const std::vector<std::string>& site_names = viewer.identity.limits.site_names;
+  std::vector<SiteId> permitted_sites(site_names.size());
+  std::ranges::transform(site_names, permitted_sites.begin(), make_site_id);
   // An expired viewer is told that it may have no stream.
   if (service == Viewer::Service::kExpired) permitted_sites = {SiteId::kNone};
   const auto refusal = last_hop_.open_session(now, peer,

@@ -68,8 +68,8 @@ TEST(EdgeDelivery, TheUnionOfViewsMayExceedOneView) {
   scenario.sites[0].camera_count = 50;
   scenario.sites[1].camera_count = 50;
   for (const char* site_name : {"a", "b"}) {
-    std::vector<std::string> streams;
-    for (int index = 0; index < 50; ++index) streams.push_back(fmt::format("{}/{}", site_name, index));
+    std::vector<std::string> streams(50);
+    for (int index = 0; std::string & stream : streams) stream = fmt::format("{}/{}", site_name, index++);
     add_spectator(scenario, kEdgeSiteIndex, streams);
   }
   AudienceRun run(scenario);
