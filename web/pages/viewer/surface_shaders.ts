@@ -81,8 +81,9 @@ export const SURFACE_VERTEX_SHADER = `
   // An error of depth does not show from within about this angle of the camera, so it needs no confidence.
   const float ALIGNED_RADIANS = 0.35;
 
+  // A camera that looks from the side or from behind shows its errors of depth most, so it needs more confidence.
   float getOpacity(float confidence) {
-    return 2.0 * confidence + 1.0 / (1.0 + pow(viewAngle / ALIGNED_RADIANS, 4.0));
+    return mix(2.0, 1.0, smoothstep(0.8, 1.8, viewAngle)) * confidence + 1.0 / (1.0 + pow(viewAngle / ALIGNED_RADIANS, 4.0));
   }
 
   // Returns the depth and the confidence.
