@@ -44,7 +44,7 @@ class Sensor:
     def compute_points(self, scale: int = 1) -> Array:
         """Returns the point of each pixel of the enlarged image, in the camera's frame."""
         depths = self.depths.repeat(scale, 0).repeat(scale, 1)[..., None] / 1000
-        pixels = np.stack(np.indices(depths.shape[:2], np.float32)[::-1], -1).reshape(-1, 1, 2)
+        pixels = np.dstack(list(np.indices(depths.shape[:2], np.float32)[::-1])).reshape(-1, 1, 2)
         rays = cv2.undistortPoints(pixels, self.get_matrix(scale), self.get_distortion())
         return np.dstack([rays.reshape(*depths.shape[:2], 2) * depths, depths])
 
@@ -68,8 +68,9 @@ class Sensor:
     def get_pose(self) -> Pose:
         vector = cv2.Rodrigues(self.to_stage[:3, :3] @ np.diag([1.0, -1.0, -1.0]))[0].ravel()
         angle = np.linalg.norm(vector)
-        orientation = [*(vector / angle * np.sin(angle / 2)), np.cos(angle / 2)]
-        return Pose(position=tuple(self.to_stage[:3, 3]), orientation=tuple(orientation))
+        x, y, z = vector / angle * np.sin(angle / 2)
+        position = self.to_stage[:3, 3]
+        return Pose(position=(position[0], position[1], position[2]), orientation=(x, y, z, np.cos(angle / 2)))
 
 
 def load_sensors(directory: Path) -> list[Sensor]:
@@ -99,7 +100,8 @@ def fit_floor(points: Array) -> Array:
 
 def make_camera(sensor: Sensor) -> rgbd.Camera:
     matrix, (height, width) = sensor.get_matrix(), sensor.depths.shape
-    return rgbd.Camera(width, height, sensor.get_pose(), matrix.diagonal()[:2], matrix[:2, 2], sensor.get_distortion())
+    focal_lengths, principal_point = list(matrix.diagonal()[:2]), list(matrix[:2, 2])
+    return rgbd.Camera(width, height, sensor.get_pose(), focal_lengths, principal_point, list(sensor.get_distortion()))
 
 
 def remove_background(sensor: Sensor) -> Array:

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <numbers>
 
 #include "daemon/config/gateway_file.h"
 #include "platform/files/sync_file.h"
@@ -84,9 +85,11 @@ void create_empty_directory(const fs::path& directory) {
 
 void write_layout(const ExportOptions& options, const std::string& text) {
   for (const SiteLayout& site : parse_layout(text, options.file).sites) {
-    write_text_file(
-        options.output_directory / (site.site_name + "-cameras.toml"),
-        fmt::format("# [site] needs stage = [{}]\n", fmt::join(site.stage, ", ")) + format_camera_tables(site.cameras));
+    const std::string comment =
+        fmt::format("# [site] needs stage = [{}]\n# and stage_yaw_deg = {:g}\n", fmt::join(site.stage, ", "),
+                    site.stage_yaw_radians * 180 / std::numbers::pi);
+    write_text_file(options.output_directory / (site.site_name + "-cameras.toml"),
+                    comment + format_camera_tables(site.cameras));
   }
   write_text_file(options.output_directory / "layout.json", text);
 }
