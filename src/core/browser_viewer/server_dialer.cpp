@@ -85,7 +85,7 @@ void ServerDialer::adopt_urls(const StreamHello& hello) {
     });
     if (!is_connected) add_url(hello.site_urls[index]);
     const auto server = std::ranges::find(servers_, normalize_url(hello.site_urls[index]), &Server::url);
-    if (server != servers_.end()) server->is_listed = true;
+    if (server != servers_.end()) server->is_listed = std::ranges::count(hello.site_urls, hello.site_urls[index]) == 1;
   }
 }
 
@@ -192,8 +192,7 @@ TimePoint ServerDialer::dial_gateways(TimePoint now, bool has_active_gateway) {
   TimePoint next_time = kNever;
   for (size_t server = 0; server < servers_.size(); ++server) {
     const size_t count = count_connections(server);
-    const bool may_hide_active_gateway = count == 1 && !servers_[server].is_listed &&
-                                         now > active_time_ + kMaxStandbyTime &&
+    const bool may_hide_active_gateway = count == 1 && now > active_time_ + kMaxStandbyTime &&
                                          std::ranges::find(connections_, server, &Connection::server)->has_hello();
     if (count > 0 && !may_hide_active_gateway) continue;
     if (now >= servers_[server].retry_time) {

@@ -23,10 +23,8 @@ class MockSpace final : SocketOpener {
   MockSpace(size_t server_count, bool has_edges, const std::string& url = "https://e0", uint64_t seed = 1)
       : servers(server_count), dialer(*this, seed), has_edges_(has_edges) {
     dialer.add_url(url);
-    if (url != "https://balancer") {
-      for (size_t index = 0; index < server_count; ++index)
-        site_urls_.push_back("https://e" + std::to_string(index) + ":443");
-    }
+    for (size_t index = 0; index < server_count; ++index)
+      site_urls_.push_back(url == "https://balancer" ? url : "https://e" + std::to_string(index) + ":443");
   }
 
   void run_for(Duration duration) {
