@@ -70,8 +70,9 @@ The target of 0.4 is missed. Significance decisions take half of the time, and t
 its neighbours' results, and its branch is as unpredictable as the data. The synthesis takes a fifth, of which about 40%
 waits for the gather's loads. Untried: two interleaved coders, and a run mode for sparse candidates.
 
-**A cost.** A whole room of 640 by 480 pixels without a size limit takes 151 kB, 47 ms to encode and 29 ms to decode on the
-busy machine. Version 2 needed about a quarter of that time.
+**A cost.** Version 3 is slower than version 2 on a whole room of 640 by 480 pixels. With fixed steps it took 151 kB, 47 ms
+to encode and 29 ms to decode. The default steps now grow in proportion to the pixels beyond 80,000, which gives 77 kB at
+37.5 dB, 25 ms and 19 ms. Version 2 took 129 kB at 35.8 dB, 6 ms and 5 ms.
 
 ## Through gateways
 

@@ -30,8 +30,10 @@ typedef struct viewcast_rgbd_encoder viewcast_rgbd_encoder;
 
 /* 0 selects a field's default. */
 typedef struct viewcast_rgbd_encoder_options {
-  uint32_t layer_count;   /* 1 to 4; the default is 3. Each layer adds about 7 dB, for 3 times the bytes. */
-  uint32_t color_quality; /* 1 to 100, on JPEG's scale of quantizers. The default, 70, gives about 45 dB. */
+  uint32_t layer_count; /* 1 to 4; the default is 3. Each layer adds about 7 dB, for 3 times the bytes. */
+  /* 1 to 100, on JPEG's scale of quantizers. The default is 70, which gives about 45 dB, or less for a foreground of
+   * over 80,000 pixels. */
+  uint32_t color_quality;
   /* The depth quantizer's step. By default it is 0.75 pixel widths at the mean depth, and follows color_quality. */
   float depth_step_meters;
   float max_depth_meters; /* Farther pixels are background. By default there is no limit. */

@@ -101,7 +101,13 @@ export class TestbedRun {
   signalGateway(name: string, signal: NodeJS.Signals): void {
     const { pid } = this.#process;
     const childIds = readFileSync(`/proc/${pid}/task/${pid}/children`, "utf8").trim().split(" ");
-    const gatewayId = childIds.find((id) => readFileSync(`/proc/${id}/cmdline`, "utf8").includes(`${name}.toml`));
+    const gatewayId = childIds.find((id) => {
+      try {
+        return readFileSync(`/proc/${id}/cmdline`, "utf8").includes(`${name}.toml`);
+      } catch {
+        return false; // The child has exited since it was listed.
+      }
+    });
     if (!gatewayId) throw new Error(`gateway ${name} is not running`);
     process.kill(Number(gatewayId), signal);
   }

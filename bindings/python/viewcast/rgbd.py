@@ -216,7 +216,7 @@ class Extractor:
 
 
 class Encoder:
-    """0 selects a default: 3 layers, a color_quality of 70, a depth step that follows it, and no depth limit."""
+    """0 selects a default: 3 layers, a color_quality of up to 70, a depth step that follows it, and no depth limit."""
 
     def __init__(
         self, *, layer_count: int = 0, color_quality: int = 0, depth_step_meters: float = 0, max_depth_meters: float = 0

@@ -36,7 +36,7 @@ bool can_listen_on_localhost(int gateway_count) {
 // A frame's cost is about proportional to its area. All cameras together get kCpuShare of the cores.
 int choose_image_height(const scenario::Scenario& scenario) {
   constexpr double kCpuShare = 0.1;
-  constexpr double kDefaultFrameCpuSeconds = 1e-3;
+  constexpr double kDefaultFrameCpuSeconds = 5e-3;
   double demand_cores = kDefaultFrameCpuSeconds;
   for (const scenario::Site& site : scenario.sites)
     demand_cores += site.camera_count * scenario.stream.fps * kDefaultFrameCpuSeconds;

@@ -19,6 +19,8 @@ namespace {
 constexpr uint32_t kDefaultColorQuality = 70;
 constexpr float kDefaultColorStep = 6;
 constexpr float kDefaultDepthStepPixels = 0.75F;
+// By default a larger foreground, such as a whole room, gets coarser steps. That bounds its bytes and its coding time.
+constexpr float kMaxFullQualityPixelCount = 80'000;
 // By the number of layers above: a layer's last bit plane.
 constexpr std::array<int, kMaxLayerCount> kLastPlanes{0, 2, 4, 5};
 // A frame of n layers has the last n.
@@ -58,7 +60,12 @@ wavelet::SourceImage describe_source(const viewcast_rgbd_image& image, uint32_t 
           .channel_offsets = {red_offset, 1, 2 - red_offset}};
 }
 
-float compute_mean_depth(std::span<const uint16_t> depths) {
+struct ForegroundStatistics {
+  float pixel_count = 0;
+  float mean_depth = 0;
+};
+
+ForegroundStatistics measure_foreground(std::span<const uint16_t> depths) {
   constexpr size_t kBlockSize = 1 << 15;  // The sums of a block fit into narrow vector lanes.
   uint64_t sum = 0;
   uint64_t count = 0;
@@ -72,15 +79,14 @@ float compute_mean_depth(std::span<const uint16_t> depths) {
     sum += block_sum;
     count += block_count;
   }
-  return static_cast<float>(sum) / static_cast<float>(std::max<uint64_t>(count, 1));
+  return {static_cast<float>(count), static_cast<float>(sum) / static_cast<float>(std::max<uint64_t>(count, 1))};
 }
 
 }  // namespace
 
 PayloadEncoder::PayloadEncoder(const viewcast_rgbd_encoder_options& options)
     : options_{.layer_count = resolve_field<uint32_t>("layer_count", options.layer_count, 3, 1, kMaxLayerCount),
-               .color_quality =
-                   resolve_field<uint32_t>("color_quality", options.color_quality, kDefaultColorQuality, 1, 100),
+               .color_quality = resolve_field<uint32_t>("color_quality", options.color_quality, 0, 1, 100),
                .depth_step_meters = resolve_field("depth_step_meters", options.depth_step_meters, 0.0F,
                                                   kMinDepthUnitMeters, kMaxDepthUnitMeters),
                .max_depth_meters =
@@ -148,11 +154,13 @@ const std::vector<ByteVector>& PayloadEncoder::encode_image(const viewcast_rgbd_
 
 // A colour pixel's share of the picture falls with color_level, so its step rises.
 wavelet::Quantization PayloadEncoder::choose_quantization(const ImageDescription& description, int color_level) const {
-  const float scale = get_quantizer_percent(options_.color_quality) / get_quantizer_percent(kDefaultColorQuality);
-  const float depth_step = options_.depth_step_meters > 0
-                               ? options_.depth_step_meters / description.depth_unit_meters
-                               : scale * kDefaultDepthStepPixels * compute_mean_depth(depths_) /
-                                     description.calibration.focal_length_pixels[0];
+  const auto [pixel_count, mean_depth] = measure_foreground(depths_);
+  const float scale = options_.color_quality == 0
+                          ? std::max(1.0F, pixel_count / kMaxFullQualityPixelCount)
+                          : get_quantizer_percent(options_.color_quality) / get_quantizer_percent(kDefaultColorQuality);
+  const float depth_step = options_.depth_step_meters > 0 ? options_.depth_step_meters / description.depth_unit_meters
+                                                          : scale * kDefaultDepthStepPixels * mean_depth /
+                                                                description.calibration.focal_length_pixels[0];
   const float color_step = scale * kDefaultColorStep * static_cast<float>(1 << color_level);
   return {.depth_step = std::clamp(depth_step, wavelet::kMinStep, wavelet::kMaxStep),
           .color_step = std::clamp(color_step, wavelet::kMinStep, wavelet::kMaxStep),

@@ -7,7 +7,6 @@ namespace viewcast {
 namespace {
 
 constexpr float kDepthUnitMeters = 0.001F;
-constexpr rgbd::PoseSpace kPoseSpace = rgbd::PoseSpace::kStudio;
 
 uint16_t quantize_depth(float meters) {
   return meters > 0 && meters < UINT16_MAX * kDepthUnitMeters ? std::lrint(meters / kDepthUnitMeters) : 0;
@@ -60,7 +59,8 @@ std::vector<ByteVector> FigureCamera::capture_layers(double time_seconds, std::s
   render_dancers(time_seconds);
   const viewcast_rgbd_camera camera = describe_camera(depth_camera_);
   encoder_.set_target_sizes(target_sizes);
-  return encoder_.encode_image(camera, extractor_.extract_foreground(camera, get_image()), kPoseSpace, kColorScale);
+  return encoder_.encode_image(camera, extractor_.extract_foreground(camera, get_image()), rgbd::PoseSpace::kStudio,
+                               kColorScale);
 }
 
 void FigureCamera::render_floor() {

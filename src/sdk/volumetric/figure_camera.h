@@ -18,7 +18,7 @@ class FigureCamera {
   static constexpr int kMaxImageHeight = 1080;
   static constexpr int kColorScale = 2;
 
-  // `site` and `camera` are in the shared space.
+  // `site` and `camera` are relative to the studio, as the payloads are.
   FigureCamera(SiteLayout site, const CameraLayout& camera, size_t layer_count, int image_height = kDefaultImageHeight);
 
   // Cameras of one site show the same pose if they pass the same `time_seconds`. The result has one layer for each of

@@ -116,6 +116,16 @@ TEST(RgbdTest, ALargeTargetSizeLeavesTheUpperLayersTheirShare) {
   EXPECT_THAT(encoder.get_layer_utilities(), testing::ElementsAre(testing::Lt(0.7), testing::Gt(0.7), 1));
 }
 
+TEST(RgbdTest, OnlyTheDefaultQualityFallsForALargeForeground) {
+  for (const auto& [side, is_coarser] : {std::pair(100, false), {600, true}}) {
+    const Image image = make_ball_image(side);
+    const auto measure_size = [&](uint32_t quality) {
+      return join_layers(Encoder({.color_quality = quality}).encode_image(kBallCamera, image.get_view())).size();
+    };
+    EXPECT_EQ(measure_size(0) < measure_size(70), is_coarser);
+  }
+}
+
 TEST(RgbdTest, AShapeThatExceedsLayer0LowersTheResolutionUntilTheTargetSizeRises) {
   const Image image = make_ball_image(201, 2);
   Encoder encoder({.layer_count = 2});
