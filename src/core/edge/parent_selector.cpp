@@ -151,10 +151,9 @@ bool ParentSelector::select_parent(TimePoint now) {
 
 void ParentSelector::change_parent(TimePoint now, std::optional<CandidateId> id) {
   if (id == selected_id_) return;
-  if (selected_id_) {
-    retiring_id_ = selected_id_;
-    retirement_time_ = now + kOverlapTime;
-  }
+  // Without a new parent there is no overlap: the demand would hold a slot that another edge can use.
+  retiring_id_ = id ? selected_id_ : std::nullopt;
+  retirement_time_ = now + kOverlapTime;
   selected_id_ = id;
   better_since_time_ = kNever;
   if (id) ++change_count_;

@@ -107,6 +107,23 @@ TEST(EdgeFailover, AnEdgeThatDrainsYieldsAStudiosOnlySlotToItsChild) {
   EXPECT_EQ(run.get_edge_status(site_index, 1 - upper_index).parent_name, "gateway a/0");
 }
 
+TEST(EdgeFailover, AnEdgeThatReceivesNothingReleasesAStudiosOnlySlot) {
+  Scenario scenario = scenario::make_mesh_scenario(2);
+  const size_t upper_index = add_edge_site(scenario, "eu", 1, {0});
+  const size_t lower_index = add_edge_site(scenario, "us", 1, {0, upper_index});
+  add_spectator(scenario, lower_index, {"a/1", "b/2"});
+  scenario.events.push_back({0, 1, GatewayFault{lower_index, 0}});
+  scenario.events.push_back(
+      {.time_s = 4, .action = scenario::Partition{.sides = {{{0}, {upper_index}}}, .is_one_way = true}});
+  AudienceRun run(scenario);
+  run.simulation.run_until(3900ms);
+  ASSERT_EQ(run.get_edge_status(lower_index, 0).parent_name, "edge eu/0");
+  run.simulation.run_until(4700ms);
+  EXPECT_EQ(run.get_edge_status(lower_index, 0).parent_name, "gateway a/0");
+  run.finish_audience_run();
+  EXPECT_EQ(run.count_missed_frames(6s, 7s), 0);
+}
+
 TEST(EdgeFailover, AChainOfEdgesDeliversEveryFrameWhileItsMiddleDrains) {
   Scenario scenario = make_show_scenario();
   scenario.viewers.resize(2);
