@@ -144,7 +144,9 @@ void Prober::start_next_probe(TimePoint now, Uplink& uplink, std::span<Path* con
   measure_utilization(now, uplink);
   const bool is_uplink_busy = uplink_utilization_ > kBusyUtilization;
   TimePoint earliest_time = kNever;
-  bool has_candidate = false;
+  // Among many local paths feedback arrives in every turn, and each would start this search again.
+  constexpr size_t kMinPolledLocalPathCount = 64;
+  bool has_candidate = local_paths.size() >= kMinPolledLocalPathCount;
   const auto consider_path = [&](Path* path, TimePoint time) {
     // A local path that needs no probe is considered again at its next feedback.
     has_candidate |= path->probes.is_enabled() && (path->kind == PathKind::kRemote || time != kNever);

@@ -56,6 +56,7 @@ class Election {
 
   // Another site has followed a sibling with `term` in this gateway's stead, and has lost that sibling.
   void record_lost_rival(uint64_t term);
+  void set_large_audience_size(size_t client_count) { timeout_.set_large_audience_size(client_count); }
   void set_caught_up(bool is_caught_up) { state_.is_caught_up = is_caught_up; }
   // The results of the ReachabilityMonitor.
   void set_reachability(const std::optional<Reachability>& reachability, bool is_replacement_due) {

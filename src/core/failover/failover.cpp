@@ -90,6 +90,8 @@ GatewayRole Failover::advance_election(TimePoint now) {
     election_.set_last_receive_time(peer, context_.transport.get_last_receive_time(peer));
   }
   election_.set_caught_up(is_caught_up(now));
+  const size_t client_count = reachability_monitor_.get_client_count();
+  election_.set_large_audience_size(client_count >= kLargeAudienceSize ? client_count : 0);
   if (context_.config.site_gateways.size() > 1) {
     reachability_monitor_.advance(now, election_.get_active_reachability(), election_.has_only_declining_candidates());
     election_.set_takeover_declined(reachability_monitor_.declines_takeover());

@@ -25,6 +25,14 @@ constexpr Duration kMaxConnectionSkew = 2s;
 // Outlasts the other site's takeover, and the redial of its active gateway after an outage.
 constexpr Duration kStandbyPathConfirmationTime = 4s;
 constexpr Duration kStandbyReplyTimeout = 1s;
+// Of a large audience.
+constexpr size_t kPingedViewerCount = 8;
+// A standby's heartbeat, the viewer's next one, and the loss of either.
+constexpr Duration kUnpingedViewerTimeout = 4 * kClientHeartbeatInterval;
+
+bool are_similar_counts(uint64_t first_count, uint64_t second_count) {
+  return std::min(first_count, second_count) * 4 > std::max(first_count, second_count) * 3;
+}
 
 void count_client(Reachability& reachability, bool is_camera) {
   ++(is_camera ? reachability.camera_count : reachability.viewer_count);
@@ -61,6 +69,7 @@ void ReachabilityMonitor::add_peer(TimePoint now, PeerId peer) {
     clients_[peer] = {.is_camera = entry.kind == PeerKind::kCamera,
                       .is_guest = entry.identity.limits != ViewerLimits{},
                       .connect_time = now};
+    if (clients_[peer].is_counted_viewer()) ++viewer_count_;
   }
   if (entry.kind == PeerKind::kRemoteGateway) {
     remote_gateways_.push_back(peer);
@@ -70,7 +79,7 @@ void ReachabilityMonitor::add_peer(TimePoint now, PeerId peer) {
 }
 
 void ReachabilityMonitor::remove_peer(PeerId peer) {
-  clients_.erase(peer);
+  if (const auto client = clients_.extract(peer); client && client.mapped().is_counted_viewer()) --viewer_count_;
   if (std::erase(remote_gateways_, peer) > 0 && remote_gateways_.empty()) reconnect_time_ = kNever;
   if (peer == nearest_gateway_) nearest_gateway_ = PeerId::kNone;
   if (peer == second_nearest_gateway_) second_nearest_gateway_ = PeerId::kNone;
@@ -113,7 +122,9 @@ uint8_t ReachabilityMonitor::count_unreached_client_kinds(TimePoint now) const {
 }
 
 void ReachabilityMonitor::compare_reachability(TimePoint now, const std::optional<Reachability>& active_reachability) {
-  const auto is_better_than = [this](const Reachability& own, const Reachability& other) {
+  const auto is_better_than = [this](Reachability own, const Reachability& other) {
+    if (has_large_audience() && are_similar_counts(own.viewer_count, other.viewer_count))
+      own.viewer_count = other.viewer_count;
     return missing_sites_.reaches_more_sites() ? !is_better_reachability(other, own)
                                                : is_better_reachability(own, other);
   };
@@ -215,10 +226,20 @@ Reachability ReachabilityMonitor::estimate_upper_bound(TimePoint now) const {
 
 Reachability ReachabilityMonitor::measure_clients(TimePoint now) {
   Reachability reachability;
+  size_t pinged_viewer_count = 0;
+  uint32_t unpinged_viewer_count = 0;
   for (auto& [peer, client] : clients_) {
     if (client.is_guest || (is_comparing_ && now < client.connect_time + kMaxConnectionSkew)) continue;
-    if (check_client(now, peer, client)) count_client(reachability, client.is_camera);
+    if (!client.is_camera && has_large_audience() && pinged_viewer_count == kPingedViewerCount) {
+      if (now < context_.transport.get_acknowledged_send_time(peer) + kUnpingedViewerTimeout) ++unpinged_viewer_count;
+      continue;
+    }
+    const bool is_reached = check_client(now, peer, client);
+    if (is_reached) count_client(reachability, client.is_camera);
+    // A viewer that has left gives its part to the next one.
+    if (!client.is_camera && (is_reached || is_client_heard(now, peer))) ++pinged_viewer_count;
   }
+  if (reachability.viewer_count > 0) reachability.viewer_count += unpinged_viewer_count;
   return reachability;
 }
 

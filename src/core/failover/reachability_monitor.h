@@ -18,6 +18,10 @@
 // If only the path between two standbys works, no single takeover helps. A standby whose active sibling reaches no site
 // therefore also takes over once a remote standby has replied for seconds, but only once until it reaches a site again.
 //
+// Of a large audience, only a few viewers are pinged. They show whether any viewer is reached. The others count as long
+// as they acknowledge heartbeats, and two counts that differ by less than a quarter are equal: some viewers always come
+// and go, and a busy gateway reads replies later than its idle standby.
+//
 // Guests do not count, because one could force takeovers by choosing its gateway.
 //
 // A peer that is gone answers neither gateway, and one that returns answers both within the confirmation time. And
@@ -50,6 +54,8 @@ class ReachabilityMonitor {
   // Empty unless this gateway serves the site.
   [[nodiscard]] const std::optional<Reachability>& get_reachability() const { return reachability_; }
   [[nodiscard]] bool is_replacement_due() const { return is_replacement_due_; }
+  // With guests.
+  [[nodiscard]] size_t get_client_count() const { return clients_.size(); }
   // See PathHealth. False while the sibling reaches several sites, where the MissingSiteMonitor decides.
   [[nodiscard]] bool declines_takeover() const { return declines_takeover_; }
   // Whether this gateway serves the site, knows of other sites, and has reached none for the confirmation time.
@@ -70,6 +76,8 @@ class ReachabilityMonitor {
     TimePoint connect_time;
     Evidence evidence;
     TimePoint ping_time = kDistantPast;
+
+    [[nodiscard]] bool is_counted_viewer() const { return !is_camera && !is_guest; }
   };
 
   void compare_reachability(TimePoint now, const std::optional<Reachability>& active_reachability);
@@ -80,6 +88,7 @@ class ReachabilityMonitor {
   [[nodiscard]] bool has_acknowledged_heartbeat(TimePoint now) const;
   [[nodiscard]] bool is_site_representative(TimePoint now, PeerId peer) const;
   [[nodiscard]] bool is_client_heard(TimePoint now, PeerId peer) const;
+  [[nodiscard]] bool has_large_audience() const { return viewer_count_ >= kLargeAudienceSize; }
   Reachability measure_clients(TimePoint now);
   bool check_client(TimePoint now, PeerId peer, Client& client);
   bool check_other_sites(TimePoint now);
@@ -104,6 +113,7 @@ class ReachabilityMonitor {
   TimePoint reconnect_time_ = kDistantPast;
   TimePoint comparison_start_time_ = kDistantPast;
   std::map<PeerId, Client> clients_;
+  size_t viewer_count_ = 0;  // Of clients_, without guests.
   std::vector<PeerId> remote_gateways_;
   Evidence site_evidence_;  // Over all of remote_gateways_.
   std::optional<Reachability> reachability_;

@@ -16,6 +16,9 @@ using namespace forest_parameters;
 // A frame that arrives after the deadline of its instant's earliest capture costs the viewer that capture.
 constexpr float kCaptureLagShare = 0.5F;
 constexpr Duration kTurnoverTimeConstant = 3s;
+// From this many views on, their blank costs are not updated with every update of the trees.
+constexpr size_t kMinSampledViewCount = 64;
+constexpr Duration kBlankCostSampleInterval = 125ms;
 
 void limit_stream_count(std::vector<ViewDemand>& views, std::map<StreamId, float>& weights) {
   if (weights.size() <= LocalDemand::kMaxStreamCount) return;
@@ -87,7 +90,8 @@ void LocalDemand::update_consumers(TimePoint now) {
   if (std::exchange(has_changed_, false)) change_time_ = now;
   if (now - change_time_ > kTurnoverTimeConstant) site_.turnover_per_second = 0;
   site_.turnover_per_second *= static_cast<float>(std::exp(-to_seconds(elapsed) / to_seconds(kTurnoverTimeConstant)));
-  update_blank_costs(elapsed);
+  if (views_.size() < kMinSampledViewCount || now >= blank_cost_time_ + kBlankCostSampleInterval)
+    update_blank_costs(now - std::exchange(blank_cost_time_, now));
   if (!std::exchange(are_values_stale_, false)) return;
   for (auto& [track, node] : site_.nodes) {
     node.local_consumers.clear();

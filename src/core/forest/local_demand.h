@@ -43,6 +43,7 @@ class LocalDemand {
   bool has_changed_ = false;
   TimePoint change_time_ = kDistantPast;  // Of the weights.
   TimePoint update_time_ = kDistantPast;
+  TimePoint blank_cost_time_ = kDistantPast;
 };
 
 }  // namespace viewcast

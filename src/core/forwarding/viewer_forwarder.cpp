@@ -41,31 +41,36 @@ void ViewerForwarder::apply_subscription(TimePoint now, PeerId viewer, const Vie
   }
   for (uint8_t layer = previous_layer_count; layer < subscription.layer_count; ++layer) {
     for (const FramePointer& frame : context_.transport.get_cached_frames(make_track_id(subscription.stream, layer))) {
-      send_frame(now, viewer, frame, subscription);
+      send_frame(now, viewer, frame, subscription, context_.get_descriptor(frame->get_info().track));
     }
   }
 }
 
 void ViewerForwarder::forward_frame(TimePoint now, const FramePointer& frame) {
   const TrackId track = frame->get_info().track;
-  for (const auto& [viewer, subscription] : get_subscribers(track.get_stream())) {
-    if (track.layer < subscription.layer_count) send_frame(now, viewer, frame, subscription);
+  const Subscribers& subscribers = get_subscribers(track.get_stream());
+  if (subscribers.empty()) return;
+  const TrackDescriptor descriptor = context_.get_descriptor(track);
+  for (const auto& [viewer, subscription] : subscribers) {
+    if (track.layer < subscription.layer_count) send_frame(now, viewer, frame, subscription, descriptor);
   }
 }
 
 void ViewerForwarder::send_frame(TimePoint now, PeerId viewer, const FramePointer& frame,
-                                 const ViewerSubscription& subscription) {
+                                 const ViewerSubscription& subscription, const TrackDescriptor& descriptor) {
   VIEWCAST_ASSERT(context_.is_open_to_clients);
   const FrameInfo& info = frame->get_info();
   if (!context_.access->may_send(viewer, info)) return;
   const TimePoint deadline = info.capture_time + subscription.deadline;
-  const bool is_outside = context_.access->is_outside(viewer);
+  // A batched frame competes only with the same viewer's frames.
+  const bool is_outside =
+      context_.transport.get_viewer_batching() == ViewerBatching::kOff && context_.access->is_outside(viewer);
   const float priority_factor = is_outside ? kOutsidePriorityFactor : 1;
   context_.transport.send_frame(now, viewer, frame,
                                 {.priority = subscription.weight * priority_factor,
                                  .arrival_deadline = deadline,
                                  .arrival_target = deadline,
-                                 .descriptor = context_.get_descriptor(info.track),
+                                 .descriptor = descriptor,
                                  .exceeds_outside_share = is_outside && !charge_outside_share(now, info)});
 }
 

@@ -37,7 +37,8 @@ class ViewerForwarder {
 
  private:
   void apply_subscription(TimePoint now, PeerId viewer, const ViewerSubscription& subscription);
-  void send_frame(TimePoint now, PeerId viewer, const FramePointer& frame, const ViewerSubscription& subscription);
+  void send_frame(TimePoint now, PeerId viewer, const FramePointer& frame, const ViewerSubscription& subscription,
+                  const TrackDescriptor& descriptor);
   // Returns false, and charges nothing, for an upper layer or while the outside viewers' share is used up.
   bool charge_outside_share(TimePoint now, const FrameInfo& info);
 

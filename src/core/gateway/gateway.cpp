@@ -51,7 +51,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     parts_.viewers.update_demand(now);
     parts_.edges.update_demand(now);
     const TimePoint forest_time = context_.is_serving() ? context_.forest->advance(now) : kNever;
-    parts_.viewers.update_viewers(now);
+    const TimePoint viewer_time = parts_.viewers.update_viewers(now);
     const TimePoint edge_time = parts_.edges.update_edges(now);
     update_browsers(now);
     parts_.keyframes.advance(now);
@@ -67,8 +67,8 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     const TimePoint data_time = parts_.data_tracks.advance(now, parts_.failover.get_predecessor_time());
     const TimePoint transport_time = transport_.advance(now);
     // The election's poll also paces the parts whose timers are coarser.
-    return std::max(now + 1us,
-                    std::min({forest_time, edge_time, data_time, transport_time, parts_.failover.get_next_time()}));
+    return std::max(now + 1us, std::min({forest_time, viewer_time, edge_time, data_time, transport_time,
+                                         parts_.failover.get_next_time()}));
   }
 
   [[nodiscard]] GatewayStatus get_status(TimePoint now) const {
@@ -333,6 +333,10 @@ void Gateway::set_reference_store(TimePoint now, ByteSpan stored_snapshot,
 
 void Gateway::record_reference_reading(const ReferenceReading& reading) {
   implementation_->parts_.time.record_reading(reading);
+}
+
+void Gateway::record_cpu_load(double busy_share) {
+  implementation_->parts_.viewers.record_cpu_load(busy_share);
 }
 
 void Gateway::request_stop(TimePoint now) {

@@ -24,6 +24,8 @@ struct ReferenceReading;
 
 class Gateway final : public Endpoint {
  public:
+  static constexpr Duration kLoadInterval = 200ms;
+
   // `security` proves the identity of gateway config.gateway_index of site config.layout.site_name. `seed` must differ
   // from one start of the process to the next. The gateway starts with the first call of advance.
   Gateway(const GatewayConfig& config, SecurityProvider& security, DatagramSink& sink, uint64_t seed);
@@ -41,6 +43,8 @@ class Gateway final : public Endpoint {
   void set_reference_store(TimePoint now, ByteSpan stored_snapshot, std::function<void(ByteSpan)> store_snapshot);
   // May precede the first advance.
   void record_reference_reading(const ReferenceReading& reading);
+  // busy_share is the part of the last kLoadInterval in which the host's loop did not wait for an event.
+  void record_cpu_load(double busy_share);
   // A reading implies TimeSourceState::kPresent.
   void set_time_source_state(TimeSourceState state);
 

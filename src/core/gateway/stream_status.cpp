@@ -66,6 +66,7 @@ TrackStatus restrict_to_viewer(TrackId track, const SiteLayer& layer, const View
   }
   if (is_admitted) return find_slow_last_hop(layer, viewer).value_or(layer.status);
   if (excess_delay) return *excess_delay;
+  if (viewer.is_cpu_full) return {StreamState::kNoBandwidth, RefusalDetail::make_cpu_full(viewer.site)};
   if (viewer.full_uplink_capacity) {
     return {StreamState::kNoBandwidth,
             RefusalDetail::make_outside_share_full(viewer.site, round_rate(*viewer.full_uplink_capacity))};

@@ -28,6 +28,7 @@ struct ViewerConstraints {
   BitRate last_hop_capacity;
   Duration space_deadline = Duration::max();
   std::optional<BitRate> full_uplink_capacity;  // If the uplink to a viewer outside the studio has set last_hop_limit.
+  bool is_cpu_full = false;                     // The CpuAdmission has set last_hop_limit.
 };
 
 // `layers` holds at least layer 0.

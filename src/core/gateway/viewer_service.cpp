@@ -14,6 +14,10 @@ namespace viewcast {
 namespace {
 
 constexpr Duration kPollInterval = 50ms;
+constexpr Duration kLargeAudiencePollInterval = 200ms;
+// The shortest interval between two updates of a large audience's demand.
+constexpr Duration kNewStreamDemandInterval = 20ms;
+constexpr size_t kMaxTurnStatusCount = 128;
 // A silent viewer gets no frames and has no demand. Its session, and with it its view, stays for longer.
 constexpr Duration kPauseTimeout = 3s;
 constexpr Duration kSiteSilenceTimeout = 500ms;
@@ -29,10 +33,15 @@ bool is_near_rate(BitRate rate, BitRate other) {
 
 ViewerService::ViewerService(GatewayContext& context, const SiteDirectory& directory, const TrackMonitor& monitor,
                              ViewerForwarder& forwarder)
-    : context_(context), directory_(directory), monitor_(monitor), forwarder_(forwarder), poll_timer_(kPollInterval) {}
+    : context_(context),
+      directory_(directory),
+      monitor_(monitor),
+      forwarder_(forwarder),
+      cpu_admission_(context.frame_period),
+      poll_timer_(kPollInterval) {}
 
 void ViewerService::add_viewer(PeerId peer) {
-  viewers_.try_emplace(peer);
+  viewers_[peer].arrival_index = next_arrival_index_++;
   context_.transport.set_probing(peer, context_.is_serving());
 }
 
@@ -40,7 +49,7 @@ void ViewerService::remove_viewer(TimePoint now, PeerId peer) {
   forwarder_.set_subscriptions(now, peer, {});
   viewers_.erase(peer);
   changed_viewers_.erase(peer);
-  is_demand_changed_ = true;
+  mark_demand_changed();
 }
 
 void ViewerService::receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes) {
@@ -69,20 +78,24 @@ void ViewerService::receive_request(TimePoint now, PeerId peer, ViewRequest requ
     if (std::ranges::count(viewer.streams, stream) == 0) viewer.streams.push_back(stream);
   }
   const std::vector<uint8_t> previous_limits = std::exchange(viewer.last_hop_limits, {});
+  const std::vector<LimitCause> previous_causes = std::exchange(viewer.limit_causes, {});
   for (const StreamId stream : viewer.streams) {
     const auto index = static_cast<size_t>(std::ranges::find(previous_streams, stream) - previous_streams.begin());
     viewer.last_hop_limits.push_back(index < previous_limits.size() ? previous_limits[index] : kMaxLayerCount);
+    viewer.limit_causes.push_back(index < previous_causes.size() ? previous_causes[index] : LimitCause::kLastHop);
+    if (!demanded_streams_.contains(stream)) demand_change_ = DemandChange::kNewStream;
   }
-  if (context_.access->is_outside(peer)) {
+  if (context_.access->is_outside(peer) && !(has_large_audience() && outside_budget_)) {
     poll_timer_.expire_now();  // The viewers outside the studio are admitted together.
   } else if (context_.is_serving()) {
+    if (has_large_audience()) viewer.is_paused = false;
     admit_streams(peer, viewer, request);
   }
   viewer.request = std::move(request);
   viewer.request_time = now;
   viewer.is_paused = false;
   changed_viewers_.insert(peer);
-  is_demand_changed_ = true;
+  mark_demand_changed();
 }
 
 void ViewerService::reset_service(TimePoint now) {
@@ -92,12 +105,22 @@ void ViewerService::reset_service(TimePoint now) {
     context_.transport.set_probing(peer, context_.is_serving());
     changed_viewers_.insert(peer);
   }
-  is_demand_changed_ = true;
+  demand_change_ = DemandChange::kNewStream;
+}
+
+void ViewerService::record_cpu_load(double busy_share) {
+  if (!has_large_audience() || !context_.is_serving()) return;
+  cpu_admission_.record_load(busy_share);
+  poll_timer_.expire_now();
 }
 
 void ViewerService::mark_viewers_changed() {
+  if (has_large_audience()) {
+    are_all_viewers_changed_ = true;
+    return;
+  }
   for (const PeerId peer : std::views::keys(viewers_)) changed_viewers_.insert(peer);
-  is_demand_changed_ = true;
+  mark_demand_changed();
 }
 
 void ViewerService::update_demand(TimePoint now) {
@@ -105,12 +128,26 @@ void ViewerService::update_demand(TimePoint now) {
   if (std::exchange(directory_hash_, directory_.get_digest().hash) != directory_.get_digest().hash) {
     mark_viewers_changed();
   }
+  poll_timer_.set_interval(has_large_audience() ? kLargeAudiencePollInterval : kPollInterval);
   if (poll_timer_.poll_expiry(now)) poll_viewers(now);
-  if (!std::exchange(is_demand_changed_, false)) return;
+  if (demand_change_ == DemandChange::kNone) return;
+  const Duration interval =
+      demand_change_ == DemandChange::kNewStream ? kNewStreamDemandInterval : kLargeAudiencePollInterval;
+  if (!has_large_audience() || now >= demand_time_ + interval) publish_demand(now);
+}
+
+void ViewerService::publish_demand(TimePoint now) {
+  demand_change_ = DemandChange::kNone;
+  demand_time_ = now;
+  demanded_streams_.clear();
   std::vector<ViewDemand> views;
   GuestBids guest_bids;
   for (const auto& [peer, viewer] : viewers_) {
     if (!viewer.request || viewer.is_paused) continue;
+    demanded_streams_.insert(viewer.streams.begin(), viewer.streams.end());
+    // A viewer that has no CPU time for its top rank must not cost the Forest any.
+    if (!viewer.streams.empty() && viewer.limit_causes[0] == LimitCause::kCpu && viewer.last_hop_limits[0] == 0)
+      continue;
     ViewDemand& view = views.emplace_back(make_view_demand(*viewer.request, viewer.last_hop_limits));
     view.viewer = peer;
     for (StreamDemand& demand : view.streams) {
@@ -151,23 +188,55 @@ void ViewerService::poll_viewers(TimePoint now) {
     outside_budget_ = make_outside_budget(wire_overhead, previous_base_rate);
     context_.outside_viewer_rate = outside_budget_->entitled_rate;
   }
+  update_cpu_cutoff();
+  const bool are_all_changed = std::exchange(are_all_viewers_changed_, false);
+  if (are_all_changed) mark_demand_changed();
   for (auto& [peer, viewer] : viewers_) {
+    viewer.outside_base_rate = viewer.outside_upper_rate = {};
+    if (are_all_changed) changed_viewers_.insert(peer);
     if (viewer.request) poll_viewer(now, peer, viewer, *viewer.request);
   }
+  update_batching();
   std::erase_if(site_down_times_, [now](const auto& entry) { return now >= entry.second + kMaxStaleRouteTime; });
   context_.outside_viewer_share = outside_budget_ ? outside_budget_->get_reserved_share() : 0;
+}
+
+void ViewerService::update_batching() {
+  const bool is_uplink_ample = !outside_budget_ || get_outside_rate() < outside_budget_->upper_layers.capacity;
+  const ViewerBatching batching = is_uplink_ample ? ViewerBatching::kPadded : ViewerBatching::kOn;
+  context_.transport.set_viewer_batching(has_large_audience() ? batching : ViewerBatching::kOff);
+}
+
+void ViewerService::update_cpu_cutoff() {
+  if (has_large_audience()) {
+    for (const auto& [peer, viewer] : viewers_) {
+      if (!viewer.request || viewer.is_paused) continue;
+      const std::vector<LastHopStream> streams = list_streams(peer, viewer, *viewer.request);
+      cpu_admission_.add_claims(make_cpu_viewer(peer, viewer, *viewer.request, streams));
+    }
+  }
+  cpu_admission_.update_cutoff();
+}
+
+CpuViewer ViewerService::make_cpu_viewer(PeerId peer, const Viewer& viewer, const ViewRequest& request,
+                                         std::span<const LastHopStream> streams) const {
+  ViewerClass viewer_class = ViewerClass::kInside;
+  if (context_.access->is_outside(peer))
+    viewer_class =
+        context_.peers.at(peer).identity.limits == ViewerLimits{} ? ViewerClass::kOutside : ViewerClass::kGuest;
+  return {viewer_class, viewer.arrival_index, request.accepts_partial_frames, streams};
 }
 
 void ViewerService::poll_viewer(TimePoint now, PeerId peer, Viewer& viewer, ViewRequest& request) {
   if (!request.expected.empty() && now - viewer.request_time > kExpectedWeightLifetime) {
     request.expected.clear();  // The application may have stopped giving poses in mid-motion.
-    is_demand_changed_ = true;
+    mark_demand_changed();
   }
   admit_streams(peer, viewer, request);
   std::set<StreamId> hidden_streams = viewer.unprovable_sites.update_hidden_streams(
       std::span(viewer.statuses).first(std::min(viewer.statuses.size(), request.ranking.size())),
       [this](SiteId site) { return site == context_.site ? 0us : context_.forest->get_clock_margin(site); });
-  is_demand_changed_ |= hidden_streams != viewer.hidden_streams;
+  if (hidden_streams != viewer.hidden_streams) mark_demand_changed();
   viewer.hidden_streams = std::move(hidden_streams);
   // No event tells that frames have become too late for this viewer alone, or that a site is heard again.
   const auto was_site_down = [this](StreamId stream) { return site_down_times_.contains(stream.site); };
@@ -180,10 +249,11 @@ void ViewerService::poll_viewer(TimePoint now, PeerId peer, Viewer& viewer, View
   const bool is_paused = now > context_.transport.get_last_receive_time(peer) + kPauseTimeout;
   if (std::exchange(viewer.is_paused, is_paused) == is_paused) return;
   changed_viewers_.insert(peer);
-  is_demand_changed_ = true;
+  mark_demand_changed();
 }
 
-void ViewerService::admit_streams(PeerId peer, Viewer& viewer, const ViewRequest& request) {
+std::vector<LastHopStream> ViewerService::list_streams(PeerId peer, const Viewer& viewer,
+                                                       const ViewRequest& request) const {
   std::vector<LastHopStream> streams;
   streams.reserve(viewer.streams.size());
   for (size_t index = 0; index < viewer.streams.size(); ++index) {
@@ -197,26 +267,48 @@ void ViewerService::admit_streams(PeerId peer, Viewer& viewer, const ViewRequest
          .available_layer_count = find_access_refusal(peer, viewer.streams[index]) ? uint8_t{0} : track.layer,
          .previous_limit = viewer.last_hop_limits[index]});
   }
+  return streams;
+}
+
+void ViewerService::admit_streams(PeerId peer, Viewer& viewer, const ViewRequest& request) {
+  std::vector<LastHopStream> streams = list_streams(peer, viewer, request);
+  const CpuViewer cpu_viewer = make_cpu_viewer(peer, viewer, request, streams);
+  std::vector<uint8_t> cpu_limits(streams.size());
+  for (size_t index = 0; index < streams.size(); ++index) {
+    cpu_limits[index] = cpu_admission_.get_layer_limit(cpu_viewer, index);
+    streams[index].available_layer_count = std::min(streams[index].available_layer_count, cpu_limits[index]);
+  }
   const PathStatus path = context_.transport.get_path_status(peer);
   const bool uses_uplink = outside_budget_ && !viewer.is_paused && context_.access->is_outside(peer);
   const BitRate capacity = path.capacity / path.wire_overhead;
   std::vector<uint8_t> limits = admit_last_hop(streams, request.accepts_partial_frames, capacity);
-  std::set<StreamId> uplink_limited_streams;
+  std::vector<LimitCause> causes(limits.size(), LimitCause::kLastHop);
   if (uses_uplink) {
+    BitRate& base_rate = outside_budget_->base_layers.admitted_rate;
+    BitRate& upper_rate = outside_budget_->upper_layers.admitted_rate;
+    const BitRate other_base_rate = base_rate -= viewer.outside_base_rate;
+    const BitRate other_upper_rate = upper_rate -= viewer.outside_upper_rate;
     const std::vector<uint8_t> path_limits =
         std::exchange(limits, admit_last_hop(streams, request.accepts_partial_frames, capacity, &*outside_budget_));
     for (size_t index = 0; index < limits.size(); ++index) {
-      if (limits[index] < path_limits[index]) uplink_limited_streams.insert(viewer.streams[index]);
+      if (limits[index] < path_limits[index]) causes[index] = LimitCause::kOutsideShare;
     }
+    viewer.outside_base_rate = base_rate - other_base_rate;
+    viewer.outside_upper_rate = upper_rate - other_upper_rate;
   }
-  if (limits == viewer.last_hop_limits && uplink_limited_streams == viewer.uplink_limited_streams) return;
-  viewer.uplink_limited_streams = std::move(uplink_limited_streams);
+  for (size_t index = 0; index < limits.size(); ++index) {
+    if (cpu_limits[index] >= limits[index]) continue;
+    limits[index] = cpu_limits[index];
+    causes[index] = LimitCause::kCpu;
+  }
+  if (limits == viewer.last_hop_limits && causes == viewer.limit_causes) return;
+  viewer.limit_causes = std::move(causes);
   viewer.last_hop_limits = std::move(limits);
   changed_viewers_.insert(peer);
-  is_demand_changed_ = true;
+  mark_demand_changed();
 }
 
-void ViewerService::update_viewers(TimePoint now) {
+TimePoint ViewerService::update_viewers(TimePoint now) {
   if (!changed_streams_.empty()) {
     const auto is_changed = [this](StreamId stream) { return changed_streams_.contains(stream); };
     for (const auto& [peer, viewer] : viewers_) {
@@ -224,10 +316,12 @@ void ViewerService::update_viewers(TimePoint now) {
     }
     changed_streams_.clear();
   }
-  for (const PeerId peer : std::exchange(changed_viewers_, {})) {
+  for (size_t count = 0; count < kMaxTurnStatusCount && !changed_viewers_.empty(); ++count) {
+    const PeerId peer = changed_viewers_.extract(changed_viewers_.begin()).value();
     Viewer& viewer = viewers_.at(peer);
     if (viewer.request) update_viewer(now, peer, viewer, *viewer.request);
   }
+  return changed_viewers_.empty() ? kNever : now;
 }
 
 void ViewerService::update_viewer(TimePoint now, PeerId peer, Viewer& viewer, const ViewRequest& request) {
@@ -241,7 +335,7 @@ void ViewerService::update_viewer(TimePoint now, PeerId peer, Viewer& viewer, co
     const StreamStatus& status = view.streams.emplace_back(
         access_refusal ? StreamStatus{.stream = stream, .state = StreamState::kOffline, .detail = *access_refusal}
                        : get_stream_status(now, stream, request, viewer.last_hop_limits[index], capacity,
-                                           viewer.uplink_limited_streams.contains(stream)));
+                                           viewer.limit_causes[index]));
     if (status.detail.cause == RefusalCause::kSiteDown) site_down_times_[stream.site] = now;
     const auto previous = std::ranges::find(viewer.statuses, status.stream, &StreamStatus::stream);
     const bool was_refused = previous != viewer.statuses.end() && is_refusal(previous->state);
@@ -281,7 +375,7 @@ bool ViewerService::has_recent_source_frames(TimePoint now, StreamId stream) con
 
 StreamStatus ViewerService::get_stream_status(TimePoint now, StreamId stream, const ViewRequest& request,
                                               uint8_t last_hop_limit, BitRate last_hop_capacity,
-                                              bool is_uplink_full) const {
+                                              LimitCause limit_cause) const {
   const Forest& forest = *context_.forest;
   const auto descriptors = forest.get_layers(stream);
   std::vector<SiteLayer> layers(std::max<size_t>(descriptors.size(), 1));
@@ -307,22 +401,24 @@ StreamStatus ViewerService::get_stream_status(TimePoint now, StreamId stream, co
       layer.arrival_delay = std::ranges::min(history->arrival_delays);
     }
   }
-  return make_stream_status(
-      stream, layers,
-      {.site = context_.site,
-       .accepts_partial_frames = request.accepts_partial_frames,
-       .last_hop_limit = last_hop_limit,
-       .deadline = get_shorter_deadline(request),
-       .last_hop_capacity = last_hop_capacity,
-       .space_deadline = context_.config.deadline,
-       .full_uplink_capacity =
-           is_uplink_full ? std::optional(context_.transport.get_uplink_capacity()) : std::nullopt});
+  return make_stream_status(stream, layers,
+                            {.site = context_.site,
+                             .accepts_partial_frames = request.accepts_partial_frames,
+                             .last_hop_limit = last_hop_limit,
+                             .deadline = get_shorter_deadline(request),
+                             .last_hop_capacity = last_hop_capacity,
+                             .space_deadline = context_.config.deadline,
+                             .full_uplink_capacity = limit_cause == LimitCause::kOutsideShare
+                                                         ? std::optional(context_.transport.get_uplink_capacity())
+                                                         : std::nullopt,
+                             .is_cpu_full = limit_cause == LimitCause::kCpu});
 }
 
 StreamStatus ViewerService::get_site_status(TimePoint now, PeerId peer, StreamId stream) const {
   if (const std::optional<RefusalDetail> refusal = find_access_refusal(peer, stream))
     return {.stream = stream, .state = StreamState::kOffline, .detail = *refusal};
-  return get_stream_status(now, stream, {.accepts_partial_frames = true}, kMaxLayerCount, BitRate(), false);
+  return get_stream_status(now, stream, {.accepts_partial_frames = true}, kMaxLayerCount, BitRate(),
+                           LimitCause::kLastHop);
 }
 
 std::optional<RefusalDetail> ViewerService::find_access_refusal(PeerId peer, StreamId stream) const {

@@ -15,6 +15,10 @@ namespace viewcast {
 
 class AccessControl;
 
+// From this many native viewers on, a gateway saves CPU time at the cost of some delay, and admits viewers by CPU time.
+// See journal/large-audiences.md.
+inline constexpr size_t kLargeAudienceSize = 64;
+
 // Input that the gateway refused.
 struct RejectionCounts {
   uint64_t unauthorized_peer_count = 0;
@@ -84,6 +88,7 @@ class IntervalTimer {
     next_time_ = now + interval_;
     return true;
   }
+  void set_interval(Duration interval) { interval_ = interval; }
   void expire_now() { next_time_ = kDistantPast; }
   [[nodiscard]] TimePoint get_next_time() const { return next_time_; }
 

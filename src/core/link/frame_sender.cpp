@@ -19,11 +19,13 @@ constexpr uint32_t kLossyTailPingCount = 3;
 constexpr Duration kMaxSmallPacketInterval = 200ms;
 // Longer than the interval of a sender's feedback, which leaves with a frame.
 constexpr Duration kMaxLocalSmallPacketInterval = 400ms;
+// Padding adds up to a third to a small frame, which a slower path may need for another layer.
+constexpr BitRate kMinPaddedCapacity = BitRate::from_mbps(100);
 
 }  // namespace
 
 void FrameSender::add_frame(TimePoint now, const FramePointer& frame, const SendOptions& options) {
-  remove_expired_transfers(now);
+  if (!path_.is_in_batch_queue()) remove_expired_transfers(now);
   if (retained_transfers_.size() == kMaxRetainedTransferCount) retained_transfers_.pop_front();
   const auto& transfer = retained_transfers_.emplace_back(std::make_shared<Transfer>());
   transfer->sender = this;
@@ -39,7 +41,7 @@ void FrameSender::add_frame(TimePoint now, const FramePointer& frame, const Send
     decode_state_.remove_track(frame->get_info().track);
   }
   get_queue().add_transfer(transfer);
-  if (path_.is_local()) path_.request_timer(now);
+  if (path_.is_local()) path_.request_send(now);
 }
 
 // After a pause, one turn receives and queues seconds of frames, each at its arrival time, before any can be sent.
@@ -69,11 +71,15 @@ void FrameSender::create_segments(Transfer& transfer) const {
   const size_t max_symbol_size = mtu_prober_.get_mtu() - path_.get_packet_overhead() - kSymbolHeaderSize;
   const size_t count =
       std::max<size_t>(1, divide_rounding_up(info.size, (max_symbol_size * kMaxSourceCount) - kMaxDescriptionSize));
+  const bool may_pad = path_.is_batched() && path_.get_context().viewer_batching == ViewerBatching::kPadded &&
+                       path_.get_estimate().capacity >= kMinPaddedCapacity;
   transfer.segments.reserve(count);
   for (size_t index = 0; index < count; ++index) {
     const auto begin = static_cast<uint32_t>(info.size * index / count);
     const auto end = static_cast<uint32_t>(info.size * (index + 1) / count);
-    transfer.segments.emplace_back(SegmentLayout({info, begin, end - begin, transfer.options.route}, max_symbol_size));
+    SegmentLayout layout({info, begin, end - begin, transfer.options.route}, max_symbol_size);
+    if (may_pad && layout.get_symbol_size() >= max_symbol_size * 3 / 4) layout.pad_symbols(max_symbol_size);
+    transfer.segments.emplace_back(layout);
   }
 }
 

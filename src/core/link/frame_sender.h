@@ -48,7 +48,9 @@ class FrameSender {
   TimePoint planned_start_time;
 
  private:
-  [[nodiscard]] SendQueue& get_queue() const { return path_.uses_uplink() ? uplink_queue_ : local_queue_; }
+  [[nodiscard]] SendQueue& get_queue() const {
+    return path_.uses_uplink() && !path_.is_batched() ? uplink_queue_ : local_queue_;
+  }
   void create_segments(Transfer& transfer) const;
   void send_symbol(TimePoint now, const TransferPointer& transfer, uint32_t segment_index, uint32_t symbol_index);
   void finish_sources(TimePoint now, Transfer& transfer, OutgoingSegment& segment);

@@ -23,7 +23,7 @@ class FrameStore {
     uint32_t size = 0;
     TimePoint origin;                // The capture time, or the arrival of a frame that claims a later capture.
     FramePointer frame;              // Null after release_frame.
-    std::vector<PeerId> recipients;  // The peers for which the frame is queued, or to which it was sent.
+    std::vector<PeerId> recipients;  // Those for which the frame is queued, or to which it was sent. Sorted.
   };
 
   // `config` is read on every use, so a new deadline applies at once.

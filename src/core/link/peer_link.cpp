@@ -96,7 +96,7 @@ void PeerLink::run_timers(TimePoint now, bool is_feedback_due) {
   frame_receiver_.remove_expired_segments(now);
 
   // Sent frames postpone the ping and the heartbeat.
-  next_time = std::min(next_time, local_queue_.send_transfers(now));
+  if (!path_.is_in_batch_queue()) next_time = std::min(next_time, local_queue_.send_transfers(now));
   path_.set_timer(std::max(now + 1us, std::min({next_time, frame_sender_.get_timer_time(), get_heartbeat_time()})));
 }
 
@@ -128,8 +128,9 @@ void PeerLink::seed_path(TimePoint now, const PathSeed& seed) {
 void PeerLink::send_frame(TimePoint now, const FramePointer& frame, const SendOptions& options) {
   FrameStore::Entry* entry = host_.context.store.find_entry(frame->get_info());
   if (entry == nullptr) return host_.context.statistics.count_drop(DropCause::kSendDeadline);
-  if (std::ranges::find(entry->recipients, path_.get_peer()) != entry->recipients.end()) return;
-  entry->recipients.push_back(path_.get_peer());
+  const auto position = std::ranges::lower_bound(entry->recipients, path_.get_peer());
+  if (position != entry->recipients.end() && *position == path_.get_peer()) return;
+  entry->recipients.insert(position, path_.get_peer());
   frame_sender_.add_frame(now, frame, options);
 }
 

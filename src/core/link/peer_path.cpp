@@ -1,6 +1,7 @@
 #include "core/link/peer_path.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace viewcast {
 namespace {
@@ -95,6 +96,12 @@ void PeerPath::set_timer(TimePoint time) {
     node.value().first = time;
     context_.timers.insert(std::move(node));
   }
+}
+
+void PeerPath::request_send(TimePoint now) {
+  if (!is_batched()) return request_timer(now);
+  if (std::exchange(is_in_batch_queue_, true)) return;
+  (uses_uplink() ? context_.uplink_batches : context_.inside_batches).add_viewer(now, peer_);
 }
 
 double PeerPath::get_expected_loss_ratio() const {

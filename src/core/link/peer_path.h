@@ -5,6 +5,7 @@
 #include <set>
 
 #include "core/capacity/capacity_controller.h"
+#include "core/link/batch_queue.h"
 #include "core/link/byte_budget.h"
 #include "core/link/control_format.h"
 #include "core/link/deferrable_budget.h"
@@ -31,6 +32,9 @@ struct LinkContext {
   TimePoint copy_budget_time = kDistantPast;
   DeferrableBudget deferrable_budget;
   DeltaCodec delta_codec;
+  ViewerBatching viewer_batching = ViewerBatching::kOff;
+  BatchQueue inside_batches;
+  BatchQueue uplink_batches;  // Of the viewers outside the studio.
 };
 
 class PeerPath {
@@ -58,6 +62,9 @@ class PeerPath {
     if (time < timer_time_) set_timer(time);
   }
   void set_timer(TimePoint time);
+  // The path's own queue has more bytes to send. They leave at once, or with the path's next batch.
+  void request_send(TimePoint now);
+  void start_batch() { is_in_batch_queue_ = false; }
 
   [[nodiscard]] LinkContext& get_context() const { return context_; }
   [[nodiscard]] PeerId get_peer() const { return peer_; }
@@ -70,6 +77,10 @@ class PeerPath {
   }
   [[nodiscard]] bool uses_uplink() const { return !is_local_ || is_charged_to_uplink_; }
   [[nodiscard]] bool is_local() const { return is_local_; }
+  [[nodiscard]] bool is_batched() const {
+    return context_.viewer_batching != ViewerBatching::kOff && is_local_ && role_ == Role::kViewer;
+  }
+  [[nodiscard]] bool is_in_batch_queue() const { return is_in_batch_queue_; }
   [[nodiscard]] const PathEstimate& get_estimate() const { return estimate_; }
   // From sending a packet to its arrival.
   [[nodiscard]] Duration get_transit_time() const { return transit_time_; }
@@ -92,6 +103,7 @@ class PeerPath {
   bool is_charged_to_uplink_ = false;
   Role role_;
   bool is_open_ = true;
+  bool is_in_batch_queue_ = false;
   PathEstimate estimate_;
   Duration transit_time_{};
   size_t packet_overhead_ = 0;

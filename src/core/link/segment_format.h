@@ -71,6 +71,8 @@ class SegmentLayout {
   SegmentLayout(const SegmentDescription& description, size_t max_symbol_size);
   // Returns nullopt if the description in `first_symbol` is malformed or does not match the symbols' size and count.
   static std::optional<SegmentLayout> parse_first_symbol(ByteSpan first_symbol, uint32_t source_count);
+  // Enlarges the symbols to the constructor's max_symbol_size, which leaves their number unchanged.
+  void pad_symbols(size_t max_symbol_size) { symbol_size_ = max_symbol_size; }
 
   [[nodiscard]] const SegmentDescription& get_description() const { return description_; }
   [[nodiscard]] uint32_t get_source_count() const { return source_count_; }

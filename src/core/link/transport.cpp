@@ -46,6 +46,7 @@ class Transport::Implementation final : public SessionListener, public FrameRece
     const PathKind kind = identity.get_site_id() == site || is_last_hop ? PathKind::kLocal : PathKind::kRemote;
     const PeerLink::Host host{context, uplink_queue, writer, listener, *this};
     links[peer] = std::make_unique<PeerLink>(now, host, peer, identity, kind);
+    site_links[identity.get_site_id()].push_back(links[peer].get());
     listener.on_peer_authenticated(identity);
   }
 
@@ -53,6 +54,8 @@ class Transport::Implementation final : public SessionListener, public FrameRece
     auto node = links.extract(peer);
     if (node.empty()) return;
     PeerLink& link = *closed_links.emplace_back(std::move(node.mapped()));
+    std::erase(site_links.at(link.get_site()), &link);
+    if (site_links.at(link.get_site()).empty()) site_links.erase(link.get_site());
     link.close_link();
     if (link.is_connected()) listener.on_peer_disconnected(now, peer);
   }
@@ -77,7 +80,7 @@ class Transport::Implementation final : public SessionListener, public FrameRece
     if (entry == nullptr) return;
     for (const PeerId recipient : entry->recipients) {
       PeerLink* link = find_link(recipient);
-      if (link != nullptr && link->get_path().is_local()) link->get_path().request_timer(now);
+      if (link != nullptr && link->get_path().is_local()) link->get_path().request_send(now);
     }
   }
 
@@ -109,6 +112,23 @@ class Transport::Implementation final : public SessionListener, public FrameRece
     return control_pacer.get_next_time(now);
   }
 
+  // Serves the viewers inside the studio first. Returns when to call it again.
+  TimePoint send_batches(TimePoint now) {
+    const uint64_t end_byte_count = statistics.sent_frame_bytes + BatchQueue::kMaxTurnByteCount;
+    for (size_t count = 0; count < BatchQueue::kMaxTurnBatchCount && statistics.sent_frame_bytes < end_byte_count;
+         ++count) {
+      const TimePoint inside_time = context.inside_batches.get_due_time();
+      TimePoint uplink_time = context.uplink_batches.get_due_time();
+      if (uplink_time <= now) uplink_time = capacity.get_next_uplink_send_time(now);
+      if (std::min(inside_time, uplink_time) > now) return std::min(inside_time, uplink_time);
+      PeerLink* link = find_link((inside_time <= now ? context.inside_batches : context.uplink_batches).take_viewer());
+      if (link == nullptr) continue;
+      link->get_path().start_batch();
+      link->run_timers(now, /*is_feedback_due=*/false);
+    }
+    return now;
+  }
+
   TimePoint advance(TimePoint now) {
     latest_time = now;
     capacity.start_turn(now, datagram_sink.get_send_delay());
@@ -123,6 +143,7 @@ class Transport::Implementation final : public SessionListener, public FrameRece
     }
     next_time = std::min(next_time, run_paced_turns(now));
     next_time = std::min(next_time, uplink_queue.send_transfers(now));
+    next_time = std::min(next_time, send_batches(now));
     while (const auto probe = capacity.poll_probe(now)) links.at(probe->peer)->send_padding(now, probe->byte_count);
     next_time = std::min(next_time, capacity.get_next_poll_time());
     if (!context.timers.empty()) next_time = std::min(next_time, context.timers.begin()->first);
@@ -145,6 +166,7 @@ class Transport::Implementation final : public SessionListener, public FrameRece
   ControlPacer control_pacer;
   RateMeter relay_meter;
   std::unordered_map<PeerId, std::unique_ptr<PeerLink>> links;
+  std::unordered_map<SiteId, std::vector<PeerLink*>> site_links;
   std::vector<std::unique_ptr<PeerLink>> closed_links;
   std::vector<PeerId> in_process_peers;
   InProcessPeers* in_process_receiver = nullptr;
@@ -269,6 +291,14 @@ void Transport::set_deadline(Duration deadline) {
   implementation_->config.deadline = deadline;
 }
 
+void Transport::set_viewer_batching(ViewerBatching batching) {
+  implementation_->context.viewer_batching = batching;
+}
+
+ViewerBatching Transport::get_viewer_batching() const {
+  return implementation_->context.viewer_batching;
+}
+
 PeerClock* Transport::find_peer_clock(PeerId peer) {
   auto* link = implementation_->find_link(peer);
   if (link == nullptr || !link->is_connected()) return nullptr;
@@ -295,9 +325,9 @@ TimePoint Transport::get_last_receive_time(PeerId peer) const {
 
 TimePoint Transport::find_last_receive_time(SiteId site) const {
   TimePoint time = kDistantPast;
-  for (const auto& [peer, link] : implementation_->links) {
-    if (link->get_site() == site) time = std::max(time, link->get_path().get_last_receive_time());
-  }
+  const auto entry = implementation_->site_links.find(site);
+  if (entry == implementation_->site_links.end()) return time;
+  for (PeerLink* link : entry->second) time = std::max(time, link->get_path().get_last_receive_time());
   return time;
 }
 

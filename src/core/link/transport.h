@@ -124,6 +124,8 @@ class Transport final : public Endpoint {
   // Of the frames of other sites that were recently queued for the uplink, other than for edges.
   [[nodiscard]] BitRate get_relayed_rate(TimePoint now) const;
   void set_deadline(Duration deadline);
+  void set_viewer_batching(ViewerBatching batching);
+  [[nodiscard]] ViewerBatching get_viewer_batching() const;
   // Halves the queue that pacing keeps in the uplink and the links, and with it the late wakeup that the queue covers.
   void set_low_latency(bool is_enabled);
   // A changed capacity restarts its estimate, and a changed limit applies at once.
@@ -136,7 +138,7 @@ class Transport final : public Endpoint {
   [[nodiscard]] PathStatus get_path_status(PeerId peer) const;
   // Much cheaper than get_path_status.
   [[nodiscard]] TimePoint get_last_receive_time(PeerId peer) const;
-  // Of any session with `site`, also one that is not yet connected. It examines every session.
+  // Of any session with `site`, also one that is not yet connected.
   [[nodiscard]] TimePoint find_last_receive_time(SiteId site) const;
   // Of the newest packet that `peer` has acknowledged. It does so with its next heartbeat, or at once on request.
   [[nodiscard]] TimePoint get_acknowledged_send_time(PeerId peer) const;

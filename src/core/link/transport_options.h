@@ -21,6 +21,14 @@ enum class SchedulingPolicy : uint8_t {
 // retransmission is cheaper. See journal/loss-repair.md.
 enum class RepairPolicy : uint8_t { kHybrid, kNackOnly, kFecOnly };
 
+// How the frames for the viewers of the own site leave.
+enum class ViewerBatching : uint8_t {
+  kOff,  // Each frame at once. Those for viewers outside the studio share the uplink's queue with other sites.
+  kOn,   // A viewer's frames together, after those for other sites. See BatchQueue.
+  // Also pads the packets on fast paths to one size, so that a batch is one train. It needs an uplink with room.
+  kPadded,
+};
+
 struct TransportConfig {
   // Shared by all paths to other sites. Peers of the own site use neither. The figures are initial estimates.
   BitRate uplink_capacity;

@@ -113,6 +113,7 @@ class HostedGateway final : public Endpoint {
 
   TimePoint advance(TimePoint now) override {
     if (maintenance_timer_.poll_expiry(now)) run_maintenance(now);
+    if (now >= load_time_ + Gateway::kLoadInterval) measure_load(now);
     const TimePoint air_file_time = air_file_.advance(now);
     const TimePoint next_time = std::min(gateway_.advance(now), air_file_time);
     if (web_service_ != nullptr) web_service_->advance(now);
@@ -139,6 +140,12 @@ class HostedGateway final : public Endpoint {
   AirEndpoint& get_air_endpoint() { return air_endpoint_; }
 
  private:
+  void measure_load(TimePoint now) {
+    const Duration idle_time = host_.get_idle_time();
+    gateway_.record_cpu_load(1 - (to_seconds(idle_time - std::exchange(idle_time_, idle_time)) /
+                                  to_seconds(now - std::exchange(load_time_, now))));
+  }
+
   void run_maintenance(TimePoint now) {
     if (!is_stop_requested_ && follower_.poll_changes(now)) gateway_.update_config(now, follower_.get_config());
     for (const std::string& line : follower_.take_log_lines()) write_log(now, line);
@@ -161,6 +168,8 @@ class HostedGateway final : public Endpoint {
   }
 
   UdpHost& host_;
+  TimePoint load_time_ = read_process_clock();
+  Duration idle_time_{};  // Of the host, at load_time_.
   ConfigFollower& follower_;
   const SecurityProvider& security_;
   Gateway gateway_;

@@ -49,6 +49,7 @@ class UdpHost::Implementation {
                                          {.fd = signals_.get(), .events = POLLIN},
                                          {.fd = fallback_sockets.get_descriptor(), .events = POLLIN},
                                          {.fd = timer_.get_file_descriptor(), .events = POLLIN}}};
+      const TimePoint wait_time = read_process_clock();
       if (!wait_for_turn_limit(std::span(requests).first(4))) {
         timer_.set_time(next_time_);
         idle_endpoint_ = &endpoint;
@@ -58,6 +59,7 @@ class UdpHost::Implementation {
         idle_endpoint_ = nullptr;
       }
       const TimePoint turn_time = read_process_clock();
+      idle_time += turn_time - wait_time;
       const uint64_t previous_byte_count = counters.received_byte_count;
       reply_addresses.expire_entries(turn_time);
       if (requests[0].revents != 0 || requests[3].revents != 0) receive_datagrams(endpoint);
@@ -115,6 +117,7 @@ class UdpHost::Implementation {
   SendBatch send_batch{socket, reply_addresses, counters};
   FallbackSockets fallback_sockets;
   Duration send_delay{};
+  Duration idle_time{};
   std::atomic<bool> is_stop_requested = false;
 
  private:
@@ -250,6 +253,10 @@ SocketAddress UdpHost::get_local_address() const {
 
 size_t UdpHost::get_receive_buffer_size() const {
   return implementation_->socket.get_receive_buffer_size();
+}
+
+Duration UdpHost::get_idle_time() const {
+  return implementation_->idle_time;
 }
 
 std::vector<std::string> UdpHost::get_missing_features() const {

@@ -77,6 +77,8 @@ class UdpHost final : public DatagramSink {
   // What the kernel granted, in the units of socket_buffer_size.
   [[nodiscard]] size_t get_receive_buffer_size() const;
   [[nodiscard]] UdpHostCounters get_counters() const;
+  // How long the loop has waited between its turns, in total.
+  [[nodiscard]] Duration get_idle_time() const;
   // A sentence for each optional socket option that the kernel refused, with its name and the consequence.
   [[nodiscard]] std::vector<std::string> get_missing_features() const;
 

@@ -1,0 +1,63 @@
+// Which layers of a large audience the gateway has CPU time for.
+//
+// A claim is one layer of one viewer's stream, or the whole stream if the viewer needs whole frames. Claims are
+// admitted in this order, up to the rate of the CpuBudget:
+//  1. those of the viewers inside the studio: layer 0 of each rank, and then each further layer of each rank;
+//  2. layer 0 of all ranks of one outside viewer after another, in order of arrival, and guests last;
+//  3. the further layers of outside viewers, by layer and rank;
+//  4. retained streams.
+// So an overloaded gateway first sheds upper layers, and then refuses the viewers that came last.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "core/gateway/last_hop_admission.h"
+#include "core/last_hop/cpu_budget.h"
+
+namespace viewcast {
+
+enum class ViewerClass : uint8_t { kInside, kOutside, kGuest };
+
+struct CpuViewer {
+  ViewerClass viewer_class = ViewerClass::kInside;
+  uint64_t arrival_index = 0;
+  bool accepts_partial_frames = false;
+  std::span<const LastHopStream> streams;  // In rank order.
+};
+
+class CpuAdmission {
+ public:
+  // Sending a layer of a frame takes as much CPU time as sending this many more bytes.
+  static constexpr double kLayerCostBytes = 4000;
+  // This takes a few percent of a core, so refusing it would not end an overload.
+  static constexpr BitRate kMinRate = BitRate::from_mbps(200);
+
+  explicit CpuAdmission(Duration frame_period) : layer_cost_(BitRate::from_transfer(kLayerCostBytes, frame_period)) {}
+
+  // Takes effect with the next update_cutoff.
+  void record_load(double busy_share) { budget_.record_load(busy_share, admitted_rate_, requested_rate_); }
+  void add_claims(const CpuViewer& viewer);
+  // Sets the cutoff for the claims that were added since the previous call.
+  void update_cutoff();
+
+  // The first layer of viewer.streams[index] that is refused, or kMaxLayerCount. Without accepts_partial_frames that is
+  // 0 or kMaxLayerCount. It does not examine other viewers.
+  [[nodiscard]] uint8_t get_layer_limit(const CpuViewer& viewer, size_t index) const;
+
+ private:
+  using Key = std::array<uint64_t, 4>;
+
+  static Key get_key(const CpuViewer& viewer, size_t index, uint8_t layer);
+
+  BitRate layer_cost_;
+  CpuBudget budget_;
+  std::vector<std::pair<Key, BitRate>> claims_;  // Only while the budget is limited.
+  BitRate added_rate_;
+  BitRate requested_rate_;
+  BitRate admitted_rate_;
+  std::optional<Key> cutoff_;  // The first refused claim.
+};
+
+}  // namespace viewcast
