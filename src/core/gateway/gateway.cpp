@@ -367,6 +367,10 @@ TransportStatistics Gateway::get_transport_statistics() const {
   return implementation_->transport_.get_statistics();
 }
 
+uint64_t Gateway::get_examined_view_count() const {
+  return implementation_->parts_.viewers.get_examined_view_count();
+}
+
 void Gateway::set_frame_observer(std::function<void(TimePoint now, const FrameInfo& info)> observer) {
   implementation_->frame_observer_ = std::move(observer);
 }

@@ -60,6 +60,8 @@ class Gateway final : public Endpoint {
   [[nodiscard]] std::vector<TreeNodeStatus> get_tree_nodes() const;
   [[nodiscard]] GatewayStatus get_status(TimePoint now) const;
   [[nodiscard]] TransportStatistics get_transport_statistics() const;
+  // See ViewerService.
+  [[nodiscard]] uint64_t get_examined_view_count() const;
   // `observer` is called for each frame that has arrived completely.
   void set_frame_observer(std::function<void(TimePoint now, const FrameInfo& info)> observer);
   [[nodiscard]] StatusExchange& get_status_exchange();

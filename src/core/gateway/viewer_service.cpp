@@ -159,6 +159,7 @@ void ViewerService::publish_demand(TimePoint now) {
     }
     guest_bids.merge_last_view(context_.peers.at(peer).identity, views);
   }
+  examined_view_count_ += views.size();
   views.insert(views.end(), browser_views_.begin(), browser_views_.end());
   context_.forest->set_views(now, std::move(views));
 }
@@ -271,6 +272,7 @@ std::vector<LastHopStream> ViewerService::list_streams(PeerId peer, const Viewer
 }
 
 void ViewerService::admit_streams(PeerId peer, Viewer& viewer, const ViewRequest& request) {
+  ++examined_view_count_;
   std::vector<LastHopStream> streams = list_streams(peer, viewer, request);
   const CpuViewer cpu_viewer = make_cpu_viewer(peer, viewer, request, streams);
   std::vector<uint8_t> cpu_limits(streams.size());

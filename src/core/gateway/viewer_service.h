@@ -48,6 +48,9 @@ class ViewerService {
   // Of the layers that native viewers outside the studio are admitted to.
   [[nodiscard]] BitRate get_outside_rate() const;
 
+  // How often a view was admitted or given to the Forest, which measures the work of this class.
+  [[nodiscard]] uint64_t get_examined_view_count() const { return examined_view_count_; }
+
   // Call these before and after the Forest advances. The second returns when to call it again.
   void update_demand(TimePoint now);
   TimePoint update_viewers(TimePoint now);
@@ -121,6 +124,7 @@ class ViewerService {
   TimePoint demand_time_ = kDistantPast;  // When it got them.
   bool are_all_viewers_changed_ = false;  // Since the last poll of a large audience.
   uint64_t next_arrival_index_ = 0;
+  uint64_t examined_view_count_ = 0;
   CpuAdmission cpu_admission_;
   IntervalTimer poll_timer_;
 };
