@@ -18,7 +18,7 @@ class BatchQueue {
   // Covers the spread of the frames that one rig captures at one tick.
   static constexpr Duration kBatchDelay = 4ms;
   // A turn ends after either, which takes about 3 ms, so that heartbeats and the frames for other sites stay in time.
-  static constexpr size_t kMaxTurnBatchCount = 96;
+  static constexpr size_t kMaxTurnBatchCount = 48;
   static constexpr size_t kMaxTurnByteCount = size_t{4} << 20;
 
   void add_viewer(TimePoint now, PeerId peer) { entries_.push_back({now + kBatchDelay, peer}); }

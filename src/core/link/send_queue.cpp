@@ -72,7 +72,7 @@ TimePoint SendQueue::send_transfers(TimePoint now) {
   const auto get_uplink_time = [&] { return is_uplink_ ? context_.capacity.get_next_uplink_send_time(now) : now; };
   TimePoint uplink_time = get_uplink_time();
   if (uplink_time > now) return uplink_resume_time_ = uplink_time;
-  if (now >= plan_expiry_time_) update_plan(now);
+  if (now >= plan_expiry_time_ && !is_batch_within_allowance(now)) update_plan(now);
 
   TimePoint next_time = kNever;
   bool has_dequeued = false;
@@ -119,6 +119,15 @@ std::vector<SendJob> SendQueue::list_jobs(TimePoint now) const {
 
 std::optional<BitRate> SendQueue::get_uplink_rate() const {
   return is_uplink_ ? std::optional(context_.capacity.get_uplink_pacing_rate()) : std::nullopt;
+}
+
+// Such a batch leaves as one train, so its order does not matter.
+bool SendQueue::is_batch_within_allowance(TimePoint now) const {
+  const PeerPath& path = transfers_.front()->sender->get_path();
+  if (is_uplink_ || !path.is_batched()) return false;
+  size_t byte_count = 0;
+  for (const TransferPointer& transfer : transfers_) byte_count += transfer->pending_bytes;
+  return byte_count <= context_.capacity.get_send_allowance(now, path.get_id());
 }
 
 void SendQueue::update_plan(TimePoint now) {

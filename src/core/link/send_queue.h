@@ -36,6 +36,7 @@ class SendQueue {
   [[nodiscard]] std::optional<BitRate> get_uplink_rate() const;
   [[nodiscard]] size_t count_subscriptions() const;
   void enforce_transfer_limit();
+  [[nodiscard]] bool is_batch_within_allowance(TimePoint now) const;
   void update_plan(TimePoint now);
   void measure_backlogs(TimePoint now);
   void defer_undecodable_transfers();

@@ -360,6 +360,11 @@ LineCondition Transport::get_downlink_condition() const {
 }
 
 std::optional<Duration> Transport::get_max_turn_interval() const {
+  const LinkContext& context = implementation_->context;
+  if (std::min(context.inside_batches.get_due_time(), context.uplink_batches.get_due_time()) <=
+          implementation_->latest_time &&
+      implementation_->capacity.get_next_uplink_send_time(implementation_->latest_time) <= implementation_->latest_time)
+    return 0us;  // The turn has ended with batches that could leave.
   return implementation_->capacity.get_max_turn_interval(implementation_->latest_time);
 }
 
