@@ -5,6 +5,9 @@
 namespace viewcast {
 
 void MessageWriter::write_varint(uint64_t value) {
+  // Growing from one byte would take six allocations for a segment's description.
+  constexpr size_t kInitialCapacity = 56;
+  if (bytes_.capacity() < kInitialCapacity) bytes_.reserve(kInitialCapacity);
   for (; value >= 0x80; value >>= 7) bytes_.push_back(static_cast<uint8_t>(value | 0x80));
   bytes_.push_back(static_cast<uint8_t>(value));
 }
