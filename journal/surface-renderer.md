@@ -60,5 +60,5 @@ other thresholds for joining cells. Weights that fall with the square of the ang
 Without a GPU, on two cores, at 800x500 with ten streams and 85,000 points, a frame took 136 ms. Limiting the
 screen-sized passes to the dancers' bounds cut their 24 ms to 7 ms. With larger cells for cameras behind the dancer, the
 frame takes 87 ms, at a loss of 0.01 dB. A new instant adds 45 to 70 ms for uploading and filtering. That is about four
-times the cost of points, so the page also enlarges its cells while frames take over 40 ms. No real GPU or headset was
+times the cost of points, so the page also enlarges its cells while frames take over 40 ms. Without a limit on their width, those cells broke ankles and wrists apart, so they stop at 3.5 cm. No real GPU or headset was
 measured.

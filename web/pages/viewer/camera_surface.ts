@@ -15,6 +15,8 @@ const MAX_CELL_COUNT = 2 ** 18;
 const MAX_CELL_PIXELS = 3;
 // A camera that looks from further round than this adds little, so its cells may be twice as wide.
 const REAR_VIEW_RADIANS = 1.6;
+// Cells that are widened to save time stay narrower than a wrist, or limbs would break up.
+const MAX_COARSE_CELL_METERS = 0.035;
 const QUAD_CORNERS = [0, 1, 2, 2, 1, 3];
 
 function createQuadIndexes(): THREE.BufferAttribute {
@@ -122,7 +124,7 @@ export class CameraSurface extends THREE.Object3D {
    * Selects the size of the cells, and returns a box in clip coordinates that holds the surface. `eye` is in the
    * coordinates of this object's parent.
    */
-  prepareView(eye: THREE.Camera, pixelsPerRadian: number): THREE.Box2 {
+  prepareView(eye: THREE.Camera, pixelsPerRadian: number, detail: number): THREE.Box2 {
     const bounds = new THREE.Box2();
     if (!this.image) return bounds;
     const { width, height, meanDepth, focalLength } = this.image;
@@ -131,9 +133,13 @@ export class CameraSurface extends THREE.Object3D {
     const toEye = eye.matrixWorldInverse.clone().multiply(this.matrix);
     const sightLine = center.clone().sub(new THREE.Vector3().applyMatrix4(toEye.clone().invert()));
     const viewAngle = (this.#uniforms.viewAngle.value = sightLine.angleTo(center));
-    const sampleSizePixels = (pixelsPerRadian * meanDepth) / focalLength.y / sightLine.length();
-    const maxCellPixels = MAX_CELL_PIXELS * (viewAngle > REAR_VIEW_RADIANS ? 2 : 1);
-    let cellSize = THREE.MathUtils.clamp(Math.floor(maxCellPixels / sampleSizePixels), 1, Math.max(width, height));
+    const fineWidth = (MAX_CELL_PIXELS * sightLine.length()) / pixelsPerRadian;
+    const coarseWidth = Math.min(
+      (fineWidth * (viewAngle > REAR_VIEW_RADIANS ? 2 : 1)) / detail,
+      MAX_COARSE_CELL_METERS,
+    );
+    const pixelCount = Math.floor((Math.max(fineWidth, coarseWidth) * focalLength.y) / meanDepth);
+    let cellSize = THREE.MathUtils.clamp(pixelCount, 1, Math.max(width, height));
     const countCells = () => Math.ceil(width / cellSize) * Math.ceil(height / cellSize);
     while (countCells() > MAX_CELL_COUNT) ++cellSize;
     this.#uniforms.cellSize.value = cellSize;

@@ -84,9 +84,9 @@ export class SurfaceLayer extends THREE.Mesh {
     this.#eye.projectionMatrix.copy(camera.projectionMatrix);
     this.#eye.matrixWorldInverse.multiplyMatrices(camera.matrixWorldInverse, this.matrixWorld);
     this.#eye.matrixWorld.copy(this.#eye.matrixWorldInverse).invert();
-    const pixelsPerRadian = (this.detail * viewport.height * camera.projectionMatrix.elements[5]) / 2;
+    const pixelsPerRadian = (viewport.height * camera.projectionMatrix.elements[5]) / 2;
     const bounds = new THREE.Box2();
-    for (const surface of this.#surfaces) bounds.union(surface.prepareView(this.#eye, pixelsPerRadian));
+    for (const surface of this.#surfaces) bounds.union(surface.prepareView(this.#eye, pixelsPerRadian, this.detail));
     this.#limitPasses(bounds, viewport);
 
     const [target, isXrEnabled] = [renderer.getRenderTarget(), renderer.xr.enabled];
