@@ -6,7 +6,7 @@
 
 #include "rendered_rig.h"
 #include "tools/depth_frames/frame_stream.h"
-#include "tools/marker_calibration/rig_solver.h"
+#include "tools/marker_calibration/bump_detector.h"
 
 namespace viewcast::capture {
 namespace {
@@ -27,7 +27,7 @@ double calibrate_rig(const RigOptions& options) {
   for (int index = 0; index < options.camera_count; ++index) views.emplace(index, snapshots[index]);
   Eigen::ArrayXXd rows(options.camera_count, 4);
   for (const auto& [index, solution] : solve_rig(views)) {
-    rows.row(index) << rig.measure_error_meters(index, solution.camera_to_studio),
+    rows.row(index) << rig.measure_error_meters(index, solution),
         (solution.camera_to_studio.translation() - rig.cameras[index].pose.translation()).norm(),
         solution.marker_residual_meters.value_or(0), static_cast<double>(views.at(index).markers.size());
   }
@@ -35,6 +35,36 @@ double calibrate_rig(const RigOptions& options) {
              rows.col(0).maxCoeff() * 1000, rows.col(1).maxCoeff() * 1000, rows.col(2).maxCoeff() * 1000,
              rows.col(3).minCoeff(), static_cast<double>(std::clock() - start_time) / CLOCKS_PER_SEC);
   return rows.col(0).maxCoeff();
+}
+
+// Prints how many of the rig's cameras are reported, among three dancers, after a turn about a random axis.
+void bump_cameras(const RigOptions& options) {
+  RenderedRig rig(options);
+  std::vector<BumpDetector> detectors;
+  detectors.reserve(options.camera_count);
+  for (int index = 0; index < options.camera_count; ++index)
+    detectors.emplace_back(average_frames(rig.render_frames(index, kFrameCount, 0)));
+  std::mt19937 random(options.seed);
+  const auto draw_vector = [&]() -> Eigen::Vector3d {
+    return Eigen::Vector3d::NullaryExpr([&] { return std::normal_distribution()(random); });
+  };
+  for (int count = 0; count < 3; ++count) {
+    const Eigen::Vector3d position = draw_vector() * 0.7;
+    rig.add_dancer(position.x(), position.z());
+  }
+  fmt::print("{:4}", options.seed);
+  for (const double degrees : {0.0, 0.25, 0.5, 1.0, 5.0}) {
+    int report_count = 0;
+    for (int index = 0; index < options.camera_count; ++index) {
+      const Eigen::Isometry3d pose = rig.cameras[index].pose;
+      rig.cameras[index].pose.rotate(Eigen::AngleAxisd(degrees * std::numbers::pi / 180, draw_vector().normalized()));
+      if (detectors[index].measure_motion(rig.render_frames(index, 1, 0)[0]).kind != CameraMotion::Kind::kNone)
+        ++report_count;
+      rig.cameras[index].pose = pose;
+    }
+    fmt::print("  {} degrees: {:2}", degrees, report_count);
+  }
+  fmt::print("\n");
 }
 
 // For tests of the commands: the frames of each camera in the format of the raw pipe, and the true positions.
@@ -67,7 +97,13 @@ int run_benchmark(int argument_count, char** arguments) {
   application.add_option("--depth-scale-deviation", options.depth_scale_deviation, "Such as 0.003");
   application.add_option("--color-rotation-deviation", options.color_rotation_deviation_radians, "In radians");
   application.add_option("--write", output_directory, "Write the first rig's frames to this directory instead");
+  bool measures_bumps = false;
+  application.add_flag("--bump", measures_bumps, "Measure the detection of bumped cameras instead");
   CLI11_PARSE(application, argument_count, arguments);
+  if (measures_bumps) {
+    for (; rig_count > 0; --rig_count, ++options.seed) bump_cameras(options);
+    return 0;
+  }
   if (!output_directory.empty()) {
     write_rig(options, output_directory);
     return 0;

@@ -211,13 +211,14 @@ std::vector<DepthFrame> RenderedRig::render_frames(int camera_index, int frame_c
   return frames;
 }
 
-double RenderedRig::measure_error_meters(int camera_index, const Eigen::Isometry3d& estimated_pose) const {
+double RenderedRig::measure_error_meters(int camera_index, const CameraSolution& solution) const {
   const Camera& camera = cameras.at(camera_index);
   const Eigen::AlignedBox3d stage(Eigen::Vector3d(-1, 0, -1), Eigen::Vector3d(1, 2, 1));
   double error = 0;
   for (int corner = 0; corner < 8; ++corner) {
     const Eigen::Vector3d point = stage.corner(static_cast<Eigen::AlignedBox3d::CornerType>(corner));
-    error = std::max(error, (estimated_pose * (camera.pose.inverse() * point * camera.depth_scale) - point).norm());
+    const Eigen::Vector3d measurement = camera.pose.inverse() * point * camera.depth_scale * solution.depth_correction;
+    error = std::max(error, (solution.camera_to_studio * measurement - point).norm());
   }
   return error;
 }

@@ -9,6 +9,7 @@
 
 #include "tools/depth_frames/depth_frame.h"
 #include "tools/marker_calibration/markers.h"
+#include "tools/marker_calibration/rig_solver.h"
 
 namespace viewcast::capture {
 
@@ -50,9 +51,9 @@ class RenderedRig {
   // Adds a column of spheres, 1.7 m high.
   void add_dancer(double x, double z);
 
-  // The largest distance between a point of the stage, 2 m wide and high, and where `estimated_pose` puts the camera's
+  // The largest distance between a point of the stage, 2 m wide and high, and where `solution` puts the camera's
   // measurement of it.
-  [[nodiscard]] double measure_error_meters(int camera_index, const Eigen::Isometry3d& estimated_pose) const;
+  [[nodiscard]] double measure_error_meters(int camera_index, const CameraSolution& solution) const;
 
   std::vector<Camera> cameras;
 

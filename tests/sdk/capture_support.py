@@ -172,7 +172,7 @@ def check_rehearsal(test, executable):
     test.assertFalse((directory / "cameras.toml").exists())
     rows = [line.split() for line in studio.run_command("calibration", "solve", "rig.toml").splitlines()[1:4]]
     for row, true_position in zip(rows, true_positions, strict=True):
-        for value, expected in zip(row[4:], true_position.split(), strict=True):
+        for value, expected in zip(row[4:7], true_position.split(), strict=True):
             test.assertAlmostEqual(float(value), float(expected), delta=0.02)
     studio.run_command("capture", "rig.toml", "--learn-room", stdin=open_pipe("empty"))
 

@@ -21,6 +21,7 @@ WIDE_VOLUME = "volume_min_meters = [-20, -20, -20]\nvolume_max_meters = [20, 20,
 HEADER = {"width": 64, "height": 48, "color_width": 64, "color_height": 48, "fx": 60, "fy": 60, "cx": 32, "cy": 24}
 DEPTHS = (2000).to_bytes(2, "little") * (64 * 48)
 COLORS = bytes([200, 0, 0]) * (64 * 48)
+WRITER_SOURCE = "command = " + json.dumps([sys.executable, "-B", capture_support.__file__, "wall.raw"])
 DELAYS = "capture_delay_ms = 20\nmax_capture_delay_ms = 30"
 
 
@@ -71,23 +72,34 @@ class SourceTest(unittest.TestCase):
         self.assertAlmostEqual(statistics.mean(z for _, _, z in positions), 0.5, delta=0.01)
 
     def test_a_driver_that_hangs_is_replaced(self):
-        capture = self.start_capture(
-            f"command = {json.dumps([sys.executable, '-B', capture_support.__file__, 'wall.raw'])}"
-        )
+        capture = self.start_capture(WRITER_SOURCE)
         capture.wait_for_log("publishing depths of 64 by 48")
         os.kill(get_child_id(capture), signal.SIGSTOP)
         capture.wait_for_log("(?s)its driver wrote nothing for 3 s.*the camera is connected")
         self.receive_points(capture)
 
-    def test_an_imported_calibration_places_the_camera(self):
+    def test_an_empty_room_is_published_without_points_and_another_resolution_only_pauses_it(self):
+        self.studio.write_rig(WRITER_SOURCE)
+        self.studio.run_command("capture", "rig.toml", "--learn-room")
+        capture = self.studio.start_capture()
+        self.assertEqual(self.receive_points(capture), ([], []))
+        path = self.studio.directory / "wall.raw"
+        path.write_bytes(format_frame(width=48, height=64, color_width=48, color_height=64))
+        os.kill(get_child_id(capture), signal.SIGKILL)
+        capture.wait_for_log("learned background has 64 by 48.*learn the room again")
+        path.write_bytes(format_frame())
+        os.kill(get_child_id(capture), signal.SIGKILL)
+        self.receive_points(capture)
+
+    def test_an_imported_calibration_places_the_camera_and_a_correction_scales_its_depths(self):
         # The camera is 1.5 m high and 3 m from the centre. OpenCV's axes differ from the studio's by half a turn.
         matrix = [[1, 0, 0, 0], [0, -1, 0, 1.5], [0, 0, -1, 3], [0, 0, 0, 1]]
         (self.studio.directory / "cameraconfig.json").write_text(json.dumps({"camera": [{"trafo": matrix}]}))
         tables = self.studio.run_command("calibration", "import", "cameraconfig.json", "--fov-deg", "60", "45")
-        (self.studio.directory / "cameras.toml").write_text(tables)
+        (self.studio.directory / "cameras.toml").write_text(tables + "depth_correction = 1.05\n")
         write_image_directory(self.studio.directory / "wall.raw", self.studio.directory / "take")
         positions, _ = self.receive_points(self.start_capture('directory = "take"\nloop = true'))
-        self.assertAlmostEqual(statistics.mean(z for _, _, z in positions), 1, delta=0.01)
+        self.assertAlmostEqual(statistics.mean(z for _, _, z in positions), 0.9, delta=0.01)
 
     def test_a_directory_without_a_loop_ends_the_command(self):
         write_image_directory(self.studio.directory / "wall.raw", self.studio.directory / "take")

@@ -203,7 +203,9 @@ void read_cameras(const TomlField& document, GatewayFile& file) {
   std::vector<CameraLayout>& cameras = file.gateway.layout.cameras;
   PoseOrigin site_origin = PoseOrigin::kSpace;
   for (const TomlField& table : read_optional_array(document, "cameras", kMaxCamerasPerSite)) {
-    table.check_table({"index", "relative_to", "position", "orientation", "horizontal_fov_deg", "vertical_fov_deg"});
+    // Only `viewcast capture` reads depth_correction.
+    table.check_table({"index", "relative_to", "position", "orientation", "horizontal_fov_deg", "vertical_fov_deg",
+                       "depth_correction"});
     const PoseOrigin origin = read_pose_origin(table.find_field("relative_to"));
     if (!cameras.empty() && origin != site_origin) table.reject_value("relative_to differs from the first camera's");
     site_origin = origin;

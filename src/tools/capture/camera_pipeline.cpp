@@ -78,7 +78,7 @@ void CameraPipeline::submit_frame(DepthFrame frame) {
 }
 
 void CameraPipeline::publish_frames(const std::stop_token& stop_token) {
-  while (true) {
+  for (std::string reported_error;;) {
     std::unique_lock lock(mutex_);
     has_news_.wait(lock, stop_token, [this] { return pending_frame_ || has_source_ended_; });
     const std::shared_ptr<const DepthFrame> frame = std::exchange(pending_frame_, nullptr);
@@ -86,8 +86,14 @@ void CameraPipeline::publish_frames(const std::stop_token& stop_token) {
     if (!frame) return;
     try {
       publish_frame(*frame);
+      reported_error.clear();
     } catch (const std::invalid_argument& error) {
-      throw InputError(fmt::format("{}: {}", camera_.name, error.what()));
+      // A camera may reconnect at another resolution than that of its room. That must not stop the other cameras.
+      const std::string text =
+          fmt::format("{}: cannot publish a frame: {}; if the camera's mode has changed, learn the room again",
+                      camera_.name, error.what());
+      if (get_base_layer().payload.empty()) throw InputError(text);
+      if (std::exchange(reported_error, text) != text) write_log_line("{}", text);
     }
   }
 }

@@ -52,18 +52,24 @@ viewcast_rgbd_image ColorRegistration::register_colors(const DepthFrame& frame, 
 
 FrameEncoder::FrameEncoder(const EncoderSettings& settings, const std::vector<DepthFrame>& room_frames)
     : settings_(settings), extractor_(settings.volume) {
-  for (const DepthFrame& frame : room_frames) extractor_.learn_background(frame.make_depth_image());
+  for (const DepthFrame& frame : room_frames) extractor_.learn_background(correct_depths(frame.make_depth_image()));
   // The first extraction digests the room, which would make the first frame late.
   if (!room_frames.empty()) encode_frame(room_frames[0]);
+}
+
+viewcast_rgbd_image FrameEncoder::correct_depths(viewcast_rgbd_image image) const {
+  image.depth_unit_meters *= settings_.calibration.depth_correction;
+  return image;
 }
 
 viewcast_rgbd_layers FrameEncoder::encode_frame(const DepthFrame& frame) {
   if (!registration_ || registration_->get_sensor() != frame.sensor)
     registration_.emplace(frame.sensor, settings_.color_scale);
-  const viewcast_rgbd_camera camera = frame.sensor.depth.make_camera(settings_.pose);
-  const viewcast_rgbd_image foreground = extractor_.extract_foreground(camera, frame.make_depth_image());
+  const viewcast_rgbd_camera camera = frame.sensor.depth.make_camera(settings_.calibration.pose);
+  const viewcast_rgbd_image foreground =
+      extractor_.extract_foreground(camera, correct_depths(frame.make_depth_image()));
   return encoder_.encode_studio_image(
-      camera, registration_->register_colors(frame, static_cast<const uint16_t*>(foreground.depths)),
+      camera, correct_depths(registration_->register_colors(frame, static_cast<const uint16_t*>(foreground.depths))),
       registration_->get_color_scale());
 }
 

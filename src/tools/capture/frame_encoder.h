@@ -2,7 +2,7 @@
 // encodes both.
 #pragma once
 
-#include "tools/depth_frames/depth_frame.h"
+#include "tools/capture/rig_file.h"
 #include "viewcast/rgbd.hpp"
 
 namespace viewcast::capture {
@@ -29,7 +29,7 @@ class ColorRegistration {
 };
 
 struct EncoderSettings {
-  viewcast_pose pose{};  // Relative to the stage.
+  CameraCalibration calibration;
   viewcast_rgbd_extractor_options volume{};
   std::optional<int> color_scale;
 };
@@ -45,6 +45,8 @@ class FrameEncoder {
   rgbd::Encoder& get_encoder() { return encoder_; }
 
  private:
+  [[nodiscard]] viewcast_rgbd_image correct_depths(viewcast_rgbd_image image) const;
+
   EncoderSettings settings_;
   rgbd::Extractor extractor_;
   std::optional<ColorRegistration> registration_;

@@ -56,14 +56,18 @@ void calibrate_rig(const RigFile& rig, double max_residual_meters) {
     sensors.emplace(index, snapshot.sensor);
     views.emplace(index, snapshot);
   }
-  std::vector<CameraLayout> layouts;
+  std::string tables = "# Written by `viewcast calibration solve`.\n";
   std::vector<int> failed_indices;
-  std::string report = "camera  markers  marker_residual_mm  surface_residual_mm       x_m     y_m     z_m\n";
+  std::string report =
+      "camera  markers  marker_residual_mm  surface_residual_mm     x_m     y_m     z_m  depth_correction\n";
   for (const auto& [index, solution] : solve_rig(views)) {
-    layouts.push_back(make_layout(index, solution.camera_to_studio, sensors.at(index)));
-    report += fmt::format("{:6}  {:7}  {:>18}  {:>19}  {:8.3f}\n", index, views.at(index).markers.size(),
+    const CameraLayout layout = make_layout(index, solution.camera_to_studio, sensors.at(index));
+    tables += fmt::format("{}depth_correction = {:.5f}\n", format_camera_tables({layout}, PoseOrigin::kStage),
+                          solution.depth_correction);
+    report += fmt::format("{:6}  {:7}  {:>18}  {:>19}{:8.3f}  {:16.4f}\n", index, views.at(index).markers.size(),
                           format_millimeters(solution.marker_residual_meters),
-                          format_millimeters(solution.surface_residual_meters), fmt::join(layouts.back().position, ""));
+                          format_millimeters(solution.surface_residual_meters), fmt::join(layout.position, ""),
+                          solution.depth_correction);
     if (std::max(solution.marker_residual_meters, solution.surface_residual_meters) > max_residual_meters)
       failed_indices.push_back(index);
   }
@@ -75,8 +79,7 @@ void calibrate_rig(const RigFile& rig, double max_residual_meters) {
                     fmt::join(failed_indices, ", "), max_residual_meters * 1000, rig.cameras_file.string(),
                     rig.get_snapshot_directory().string()));
   }
-  store_file(rig.cameras_file,
-             "# Written by `viewcast calibration solve`.\n" + format_camera_tables(layouts, PoseOrigin::kStage));
+  store_file(rig.cameras_file, tables);
   fmt::print("Wrote {}\n", rig.cameras_file.string());
 }
 

@@ -22,7 +22,7 @@ constexpr Duration kLastFrameSendTime = 300ms;
 // A single camera works without a calibration. Its floor is then unknown, so it has no default volume.
 CameraSetup load_setup(const RigFile& rig, const RigCamera& camera) {
   CameraSetup setup{
-      .settings = {kUncalibratedPose, rig.volume.value_or(viewcast_rgbd_extractor_options{}), camera.color_scale}};
+      .settings = {{kUncalibratedPose}, rig.volume.value_or(viewcast_rgbd_extractor_options{}), camera.color_scale}};
   const std::string rig_path = rig.path.string();
   if (fs::exists(rig.get_room_path(camera.index))) {
     setup.room_frames = load_frames(rig.get_room_path(camera.index));
@@ -39,15 +39,15 @@ CameraSetup load_setup(const RigFile& rig, const RigCamera& camera) {
                    camera.name, rig.cameras_file.string());
     return setup;
   }
-  const std::map<int, viewcast_pose> poses =
-      fs::exists(rig.cameras_file) ? load_poses(rig.cameras_file) : std::map<int, viewcast_pose>();
-  if (!poses.contains(camera.index)) {
+  std::map<int, CameraCalibration> calibrations;
+  if (fs::exists(rig.cameras_file)) calibrations = load_calibrations(rig.cameras_file);
+  if (!calibrations.contains(camera.index)) {
     throw InputError(
         fmt::format("{0}: the camera has no pose in {1}; lay out the sheets of `viewcast calibration "
                     "markers`, and run: viewcast calibration snapshot {2} && viewcast calibration solve {2}",
                     camera.name, rig.cameras_file.string(), rig_path));
   }
-  setup.settings.pose = poses.at(camera.index);
+  setup.settings.calibration = calibrations.at(camera.index);
   setup.settings.volume = rig.volume.value_or(kDefaultVolume);
   if (setup.room_frames.empty()) {
     write_log_line(

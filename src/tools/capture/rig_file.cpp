@@ -192,7 +192,7 @@ RigFile load_rig_file(const fs::path& path) {
   return rig;
 }
 
-std::map<int, viewcast_pose> load_poses(const fs::path& path) {
+std::map<int, CameraCalibration> load_calibrations(const fs::path& path) {
   const toml::table root = parse_toml(read_file(path, kMaxFileSize), path.string());
   const TomlField document(root, "");
   document.check_table({"cameras"});
@@ -203,12 +203,17 @@ std::map<int, viewcast_pose> load_poses(const fs::path& path) {
                                  "centre of the stage floor as their origin",
                                  path.string()));
   }
-  std::map<int, viewcast_pose> poses;
-  for (const CameraLayout& camera : file.stage_relative_layout->cameras) {
-    std::ranges::copy(camera.orientation, std::begin(poses[camera.camera_index].orientation));
-    std::ranges::copy(camera.position, std::begin(poses[camera.camera_index].position));
+  std::map<int, CameraCalibration> calibrations;
+  const std::vector<TomlField> tables = document.get_field("cameras").read_array(0, SIZE_MAX);
+  for (size_t index = 0; index < tables.size(); ++index) {
+    const CameraLayout& camera = file.stage_relative_layout->cameras.at(index);
+    CameraCalibration& calibration = calibrations[camera.camera_index];
+    std::ranges::copy(camera.orientation, std::begin(calibration.pose.orientation));
+    std::ranges::copy(camera.position, std::begin(calibration.pose.position));
+    if (const auto field = tables[index].find_field("depth_correction"))
+      calibration.depth_correction = static_cast<float>(field->read_number(0.5, 2));
   }
-  return poses;
+  return calibrations;
 }
 
 }  // namespace viewcast::capture

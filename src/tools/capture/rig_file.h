@@ -49,9 +49,14 @@ struct RigFile {
   [[nodiscard]] std::filesystem::path get_room_path(int camera_index) const;
 };
 
+struct CameraCalibration {
+  viewcast_pose pose{};  // Relative to the stage.
+  float depth_correction = 1;
+};
+
 // Both throw InputError.
 RigFile load_rig_file(const std::filesystem::path& path);
-// Returns the poses of a file of [[cameras]] tables, by camera index.
-std::map<int, viewcast_pose> load_poses(const std::filesystem::path& path);
+// Reads a file of [[cameras]] tables. The result is by camera index.
+std::map<int, CameraCalibration> load_calibrations(const std::filesystem::path& path);
 
 }  // namespace viewcast::capture

@@ -1,6 +1,7 @@
 #include "tools/marker_calibration/bump_detector.h"
 
 #include <Eigen/Cholesky>
+#include <algorithm>
 
 namespace viewcast::capture {
 namespace {
@@ -8,7 +9,7 @@ namespace {
 constexpr size_t kSampleCount = 3000;
 constexpr size_t kMinSampleCount = 100;
 constexpr int kIterationCount = 10;
-constexpr double kInlierScale = 3;  // Multiplies the expected error.
+constexpr double kInlierScale = 5;  // Multiplies the expected error.
 constexpr double kMinInlierShare = 0.3;
 
 struct Alignment {
@@ -17,6 +18,16 @@ struct Alignment {
   double inlier_count = 0;
   double squared_displacement_sum = 0;
 };
+
+// The median of a cross around `pixel`, which halves the noise of a single frame. On a plane it has no bias.
+float filter_depth(const DepthFrame& frame, size_t pixel) {
+  constexpr size_t kArmLength = 4;
+  const size_t row_offset = kArmLength * frame.sensor.depth.width;
+  if (pixel < row_offset || pixel + row_offset >= frame.depths.size()) return frame.get_depth_meters(pixel);
+  std::array pixels{pixel, pixel - kArmLength, pixel + kArmLength, pixel - row_offset, pixel + row_offset};
+  std::ranges::sort(pixels, {}, [&](size_t neighbor) { return frame.depths[neighbor]; });
+  return frame.get_depth_meters(pixels[2]);
+}
 
 void refine_alignment(const SurfaceMap& reference, const std::vector<Eigen::Vector3d>& points, double scale,
                       Alignment& alignment) {
@@ -41,8 +52,10 @@ void refine_alignment(const SurfaceMap& reference, const std::vector<Eigen::Vect
 
 }  // namespace
 
-BumpDetector::BumpDetector(const DepthFrame& reference) : reference_(reference) {
-  const std::vector<Eigen::Vector3f> rays = reference.sensor.depth.compute_rays();
+void BumpDetector::select_samples(const Lens& lens) {
+  lens_ = lens;
+  samples_.clear();
+  const std::vector<Eigen::Vector3f> rays = lens.compute_rays();
   // An odd step does not divide the usual widths, so the samples do not line up in columns.
   for (size_t pixel = 0; pixel < rays.size(); pixel += (rays.size() / kSampleCount) | 1) {
     const Eigen::Vector3d ray = rays[pixel].cast<double>();
@@ -50,11 +63,12 @@ BumpDetector::BumpDetector(const DepthFrame& reference) : reference_(reference) 
   }
 }
 
-CameraMotion BumpDetector::measure_motion(const DepthFrame& frame) const {
+CameraMotion BumpDetector::measure_motion(const DepthFrame& frame) {
+  if (frame.sensor.depth != lens_) select_samples(frame.sensor.depth);
   if (samples_.size() < kMinSampleCount) return {};
   std::vector<Eigen::Vector3d> points;
   for (const auto& [pixel, ray] : samples_) {
-    if (frame.depths.at(pixel) != 0) points.emplace_back(ray * frame.get_depth_meters(pixel));
+    if (const float depth = filter_depth(frame, pixel); depth != 0) points.emplace_back(ray * depth);
   }
   // A wide loss finds a large motion, but a crowd can attract it. So it competes with a narrow one.
   Alignment best;

@@ -23,10 +23,10 @@ class BumpDetector {
  public:
   static constexpr double kMinReportedDistanceMeters = 0.01;
 
-  explicit BumpDetector(const DepthFrame& reference);
+  explicit BumpDetector(const DepthFrame& reference) : reference_(reference) {}
 
-  // The frame has the size of the reference.
-  [[nodiscard]] CameraMotion measure_motion(const DepthFrame& frame) const;
+  // A frame of another resolution is compared through its own lens.
+  [[nodiscard]] CameraMotion measure_motion(const DepthFrame& frame);
 
  private:
   struct Sample {
@@ -34,8 +34,11 @@ class BumpDetector {
     Eigen::Vector3d ray;
   };
 
+  void select_samples(const Lens& lens);
+
   SurfaceMap reference_;
-  std::vector<Sample> samples_;  // Of the pixels that show a surfel of the reference.
+  Lens lens_;
+  std::vector<Sample> samples_;  // Pixels of lens_ that show a surfel of the reference.
 };
 
 }  // namespace viewcast::capture

@@ -15,10 +15,11 @@ constexpr int kMarkerIterationCount = 8;
 constexpr int kSurfaceIterationCount = 12;
 constexpr size_t kMaxSurfelCountPerPair = 2000;
 // A sensor's depth errors are correlated across the image. So a marker's corners weigh as much as one measurement, and
-// all surfels of an image as much as 20.
+// all surfels of an image as much as 10.
 constexpr double kCornerWeight = 0.25;
-constexpr double kSurfelWeight = 20.0 / kMaxSurfelCountPerPair;
-constexpr double kDirectionErrorRadians = 0.0004;  // About a third of a pixel.
+constexpr double kSurfelWeight = 10.0 / kMaxSurfelCountPerPair;
+constexpr double kDirectionErrorRadians = 0.00025;  // About a quarter of a pixel.
+constexpr double kDepthScaleDeviation = 0.005;
 constexpr double kMinNormalCosine = 0.85;
 constexpr double kMinAxisLengthMeters = 0.3;
 constexpr double kStageRadiusMeters = 2.5;  // For the surface residual.
@@ -26,7 +27,9 @@ constexpr double kStageRadiusMeters = 2.5;  // For the surface residual.
 struct Camera {
   int index;
   const CameraView* view;
-  Eigen::Isometry3d pose = Eigen::Isometry3d::Identity();
+  Eigen::Affine3d pose = Eigen::Affine3d::Identity();  // It also scales by the depth correction.
+
+  [[nodiscard]] double get_depth_correction() const { return pose.linear().col(0).norm(); }
 };
 
 double compute_median(std::vector<double> values) {
@@ -88,7 +91,7 @@ std::vector<Camera> chain_cameras(const std::map<int, CameraView>& views) {
   unplaced.erase(unplaced.begin());
   for (auto camera = unplaced.begin(); camera != unplaced.end();) {
     if (const std::optional<Eigen::Isometry3d> pose = propose_pose(*camera->view, placed)) {
-      placed.push_back({camera->index, camera->view, *pose});
+      placed.push_back({camera->index, camera->view, Eigen::Affine3d(*pose)});
       unplaced.erase(camera);
       camera = unplaced.begin();
     } else {
@@ -136,7 +139,7 @@ std::vector<Match> match_markers(const Camera& source, const Camera& target) {
 std::vector<Match> match_surfaces(const Camera& source, const Camera& target) {
   constexpr double kMaxDistanceMeters = 0.15;
   std::vector<Match> matches;
-  const Eigen::Isometry3d source_to_target = target.pose.inverse() * source.pose;
+  const Eigen::Affine3d source_to_target = target.pose.inverse() * source.pose;
   const std::vector<Surfel>& surfels = source.view->surface.get_surfels();
   for (size_t index = 0; index < surfels.size(); index += (surfels.size() / kMaxSurfelCountPerPair) + 1) {
     const Surfel& surfel = surfels[index];
@@ -165,50 +168,68 @@ std::vector<Match> match_center(const Camera& camera, const MarkerCorners& corne
           {center, ray, ray.dot(offset), estimate_depth_error_meters(sighting.z())}};
 }
 
-// The normal equations for the motions of rigid bodies: first the cameras, and then the markers' centres.
+// The normal equations for the changes of bodies: first the cameras, and then the markers' centres. Each body has a
+// twist, and the logarithm of a scaling about its origin. Markers do not scale.
 class MotionSystem {
  public:
-  // `scale` multiplies the expected errors in the robust loss. The damping also fixes the motion of all bodies
-  // together.
-  MotionSystem(size_t body_count, double scale)
-      : scale_(scale),
-        hessian_(Eigen::MatrixXd::Identity(6 * body_count, 6 * body_count)),
-        gradient_(Eigen::VectorXd::Zero(6 * body_count)) {}
+  static constexpr int kSize = 7;
 
-  void add_matches(size_t source, size_t target, const std::vector<Match>& matches, double match_weight) {
-    Eigen::Matrix<double, 6, 6> hessian = Eigen::Matrix<double, 6, 6>::Zero();
-    Twist gradient = Twist::Zero();
-    for (const Match& match : matches) {
-      const double weight = match_weight * compute_robust_weight(match.residual, scale_ * match.expected_error) /
-                            std::pow(match.expected_error, 2);
-      const Twist jacobian = compute_jacobian(match.point, match.direction);
-      hessian += weight * jacobian * jacobian.transpose();
-      gradient += weight * match.residual * jacobian;
+  // `loss_scale` multiplies the expected errors in the robust loss. The damping fixes the common motion of all bodies,
+  // and the prior on the depth corrections their common scale.
+  MotionSystem(std::span<const Camera> cameras, double loss_scale)
+      : cameras_(cameras),
+        loss_scale_(loss_scale),
+        gradient_(Eigen::VectorXd::Zero(kSize * (cameras.size() + kMarkerCount))),
+        hessian_(Eigen::MatrixXd::Identity(gradient_.size(), gradient_.size())) {
+    for (size_t index = 0; index < cameras.size(); ++index) {
+      const auto row = static_cast<Eigen::Index>((kSize * index) + 6);
+      hessian_(row, row) = std::pow(kDepthScaleDeviation, -2);
+      gradient_[row] = hessian_(row, row) * std::log(cameras[index].get_depth_correction());
     }
-    for (const auto& [own, other] : {std::pair(source, target), std::pair(target, source)}) {
-      hessian_.block<6, 6>(6 * own, 6 * own) += hessian;
-      hessian_.block<6, 6>(6 * own, 6 * other) -= hessian;
-    }
-    gradient_.segment<6>(6 * source) += gradient;
-    gradient_.segment<6>(6 * target) -= gradient;
   }
 
-  // One twist in each column.
-  [[nodiscard]] Eigen::MatrixXd solve_twists() const {
-    return Eigen::VectorXd(hessian_.ldlt().solve(-gradient_)).reshaped(6, gradient_.size() / 6);
+  void add_matches(size_t source, size_t target, const std::vector<Match>& matches, double match_weight) {
+    using PairVector = Eigen::Vector<double, 2 * kSize>;
+    Eigen::Matrix<double, 2 * kSize, 2 * kSize> hessian = decltype(hessian)::Zero();
+    PairVector gradient = PairVector::Zero();
+    for (const Match& match : matches) {
+      const double weight = match_weight * compute_robust_weight(match.residual, loss_scale_ * match.expected_error) /
+                            std::pow(match.expected_error, 2);
+      const auto get_scale_derivative = [&](size_t body) {
+        return body < cameras_.size() ? match.direction.dot(match.point - cameras_[body].pose.translation()) : 0;
+      };
+      const Twist motion = compute_jacobian(match.point, match.direction);
+      const PairVector jacobian =
+          (PairVector() << motion, get_scale_derivative(source), -motion, -get_scale_derivative(target)).finished();
+      hessian.noalias() += weight * jacobian * jacobian.transpose();
+      gradient += weight * match.residual * jacobian;
+    }
+    const std::array offsets{kSize * source, kSize * target};
+    for (int row = 0; row < 2; ++row) {
+      gradient_.segment<kSize>(offsets[row]) += gradient.segment<kSize>(kSize * row);
+      for (int column = 0; column < 2; ++column)
+        hessian_.block<kSize, kSize>(offsets[row], offsets[column]) +=
+            hessian.block<kSize, kSize>(kSize * row, kSize * column);
+    }
+  }
+
+  // One body in each column.
+  [[nodiscard]] Eigen::MatrixXd solve_changes() const {
+    return Eigen::VectorXd(hessian_.ldlt().solve(-gradient_)).reshaped(kSize, gradient_.size() / kSize);
   }
 
  private:
-  double scale_;
-  Eigen::MatrixXd hessian_;
+  std::span<const Camera> cameras_;
+  double loss_scale_;
   Eigen::VectorXd gradient_;
+  Eigen::MatrixXd hessian_;
 };
 
 using MarkerCenters = std::map<int, Eigen::Vector3d>;
 
 // One Gauss-Newton step. Without `centers`, it uses only the markers' corners, which tolerates a poor start.
-void refine_poses(std::vector<Camera>& cameras, MarkerCenters& centers, double scale) {
-  MotionSystem system(cameras.size() + kMarkerCount, scale);
+void refine_poses(std::vector<Camera>& cameras, MarkerCenters& centers, double loss_scale) {
+  MotionSystem system(cameras, loss_scale);
   // Each camera's measurement is part of this many pairs.
   const double pair_count = std::max(1.0, static_cast<double>(cameras.size()) - 1);
   for (size_t source = 0; source < cameras.size(); ++source) {
@@ -225,10 +246,12 @@ void refine_poses(std::vector<Camera>& cameras, MarkerCenters& centers, double s
                            1);
     }
   }
-  const Eigen::MatrixXd twists = system.solve_twists();
-  for (size_t index = 0; index < cameras.size(); ++index)
-    cameras[index].pose = to_motion(twists.col(index)) * cameras[index].pose;
-  for (auto& [index, center] : centers) center = to_motion(twists.col(cameras.size() + index)) * center;
+  const Eigen::MatrixXd changes = system.solve_changes();
+  for (size_t index = 0; index < cameras.size(); ++index) {
+    const Eigen::Affine3d scaled_pose = cameras[index].pose * Eigen::Scaling(std::exp(changes(6, index)));
+    cameras[index].pose = to_motion(changes.col(index).head<6>()) * scaled_pose;
+  }
+  for (auto& [index, center] : centers) center = to_motion(changes.col(cameras.size() + index).head<6>()) * center;
 }
 
 void move_to_studio_coordinates(std::vector<Camera>& cameras, const MarkerCenters& centers) {
@@ -247,7 +270,8 @@ void move_to_studio_coordinates(std::vector<Camera>& cameras, const MarkerCenter
 }
 
 CameraSolution measure_residuals(std::span<const Camera> cameras, const Camera& camera) {
-  CameraSolution solution{.camera_to_studio = camera.pose};
+  const double correction = camera.get_depth_correction();
+  CameraSolution solution{Eigen::Isometry3d((camera.pose * Eigen::Scaling(1 / correction)).matrix()), correction};
   double squared_sum = 0;
   int marker_count = 0;
   for (const auto& [index, corners] : camera.view->markers) {
@@ -272,7 +296,7 @@ CameraSolution measure_residuals(std::span<const Camera> cameras, const Camera& 
 std::map<int, CameraSolution> solve_rig(const std::map<int, CameraView>& views) {
   VIEWCAST_ASSERT(!views.empty());
   std::vector<Camera> cameras = chain_cameras(views);
-  constexpr double kFinalScale = 3;
+  constexpr double kFinalScale = 4;
   MarkerCenters centers;
   for (int remaining = kMarkerIterationCount - 1; remaining >= 0; --remaining)
     refine_poses(cameras, centers, kFinalScale * std::pow(1.4, remaining));

@@ -28,6 +28,11 @@ TEST_P(BumpDetectorTest, ReportsATiltOfHalfADegreeButNoDancers) {
   EXPECT_NEAR(motion.distance_meters, 0.025, 0.015);
 }
 
+TEST_P(BumpDetectorTest, AcceptsAnotherResolution) {
+  rig_.cameras[0].sensor.depth = {320, 240, {300, 300}, {160, 120}};
+  EXPECT_EQ(measure_motion().kind, Kind::kNone);
+}
+
 TEST_P(BumpDetectorTest, ReportsACameraThatFellOverOrIsCovered) {
   DepthFrame covered_frame = rig_.render_frames(0, 1, 0)[0];
   std::ranges::fill(covered_frame.depths, 0);

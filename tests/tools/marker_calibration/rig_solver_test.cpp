@@ -24,9 +24,11 @@ void expect_error(const std::map<int, CameraView>& views, const char* text) {
 
 TEST(RigSolverTest, FindsThePosesAndReportsWhatIsWrongWithTheMarkers) {
   RenderedRig rig({.seed = 1, .sensor_kind = SensorKind::kTimeOfFlight, .camera_count = 4});
+  rig.cameras[0].depth_scale = 1.01;  // 30 mm on the stage.
+  rig.cameras[1].depth_scale = 0.99;
   const std::map<int, CameraView> views = render_views(rig);
   for (const auto& [index, solution] : solve_rig(views)) {
-    EXPECT_LT(rig.measure_error_meters(index, solution.camera_to_studio), 0.01);
+    EXPECT_LT(rig.measure_error_meters(index, solution), 0.01);
     EXPECT_LT(solution.marker_residual_meters.value(), 0.005);
     EXPECT_LT(solution.surface_residual_meters.value(), 0.005);
   }
@@ -36,7 +38,7 @@ TEST(RigSolverTest, FindsThePosesAndReportsWhatIsWrongWithTheMarkers) {
   CameraView& view = changed_views.at(2);
   view.markers.rbegin()->second.colwise() += view.floor_normal.unitOrthogonal() * 0.2;
   const std::map<int, CameraSolution> solutions = solve_rig(changed_views);
-  EXPECT_LT(rig.measure_error_meters(2, solutions.at(2).camera_to_studio), 0.01);
+  EXPECT_LT(rig.measure_error_meters(2, solutions.at(2)), 0.01);
   EXPECT_GT(solutions.at(2).marker_residual_meters.value(), 0.05);
 
   view.markers.clear();
