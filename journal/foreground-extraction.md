@@ -17,6 +17,10 @@ connected components cannot stop at a depth step.
 | Its empty room, 9 frames learned and 9 held out | 7 frames are empty with a volume, and 5 without. The others keep 52 to 166 pixels |
 | `cello` (ten Kinect v2, CMU Panoptic Studio), volume only | 99.4% to 100% of the reference's pixels, and 244 to 679 more: shoes, hair and bow. 4.7% of all points remain |
 
+Skipping chunks of 128 background pixels in the search for flying pixels lowered the median of `walk` from 1.23, 1.73 and
+1.54 ms to 1.32, 1.35 and 0.98 ms in three alternating runs under a load of 70, and that of `turn` from 1.16, 1.57 and 1.22
+to 0.91, 1.06 and 0.77 ms. The output is identical.
+
 **What failed.**
 
 - A second threshold of 0.3% plus 5 mm grew into the floor beside feet on `walk`, whose sensor has steps of about 1% of

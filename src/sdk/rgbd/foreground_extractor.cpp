@@ -55,7 +55,7 @@ viewcast_rgbd_image ForegroundExtractor::extract_foreground(const viewcast_rgbd_
   return foreground;
 }
 
-// This function and the next have no branches and use local spans, so that the compiler vectorizes them.
+// This function and the next have loops without branches over local spans, which the compiler vectorizes.
 void ForegroundExtractor::classify_pixels(const DepthLimits& limits) {
   labels_.resize(depths_.size());
   const std::span labels(labels_);
@@ -76,7 +76,7 @@ void ForegroundExtractor::remove_flying_pixels() {
   const std::span depths(depths_);
   const float step_share = get_step_share();
   const auto check_range = [=](size_t begin, size_t end, size_t offset) {
-    for (size_t index = begin + offset; index < end - offset; ++index) {
+    for (size_t index = begin; index < end; ++index) {
       const int depth = depths[index];
       const int step = static_cast<int>(static_cast<float>(depth) * step_share);
       const int low = std::min<int>(depths[index - offset], depths[index + offset]);
@@ -85,8 +85,19 @@ void ForegroundExtractor::remove_flying_pixels() {
       labels[index] = static_cast<Label>(static_cast<int>(labels[index]) * static_cast<int>(!is_flying));
     }
   };
-  for (size_t begin = 0; begin < depths.size(); begin += format_.width) check_range(begin, begin + format_.width, 1);
-  check_range(0, depths.size(), format_.width);
+  // Most of an image is background, so it is checked in chunks that are skipped unless they have another label.
+  constexpr size_t kChunkSize = 128;
+  const size_t width = format_.width;
+  for (size_t row = 0; row < depths.size(); row += width) {
+    for (size_t begin = row; begin < row + width; begin += kChunkSize) {
+      const size_t end = std::min(begin + kChunkSize, row + width);
+      uint8_t label_bits = 0;
+      for (size_t index = begin; index < end; ++index) label_bits |= static_cast<uint8_t>(labels[index]);
+      if (label_bits == 0) continue;
+      check_range(std::max(begin, row + 1), std::min(end, row + width - 1), 1);
+      if (row > 0 && row + width < depths.size()) check_range(begin, end, width);
+    }
+  }
 }
 
 float ForegroundExtractor::get_step_share() const {

@@ -12,14 +12,17 @@ namespace viewcast::capture {
 namespace {
 
 constexpr int kMarkerIterationCount = 8;
-constexpr int kSurfaceIterationCount = 12;
+constexpr int kSurfaceIterationCount = 10;
+constexpr int kFinalIterationCount = 5;
 constexpr size_t kMaxSurfelCountPerPair = 2000;
 // A sensor's depth errors are correlated across the image. So a marker's corners weigh as much as one measurement, and
 // all surfels of an image as much as 10.
 constexpr double kCornerWeight = 0.25;
 constexpr double kSurfelWeight = 10.0 / kMaxSurfelCountPerPair;
 constexpr double kDirectionErrorRadians = 0.00025;  // About a quarter of a pixel.
-constexpr double kDepthScaleDeviation = 0.005;
+constexpr double kDepthScaleDeviation = 0.02;
+// The error of a measured depth correction. A sensor's depths are also warped, and only the floor is measured.
+constexpr double kCorrectionDeviation = 0.0015;
 constexpr double kMinNormalCosine = 0.85;
 constexpr double kMinAxisLengthMeters = 0.3;
 constexpr double kStageRadiusMeters = 2.5;  // For the surface residual.
@@ -168,6 +171,8 @@ std::vector<Match> match_center(const Camera& camera, const MarkerCorners& corne
           {center, ray, ray.dot(offset), estimate_depth_error_meters(sighting.z())}};
 }
 
+enum class Corrections : uint8_t { kFree, kFixed };
+
 // The normal equations for the changes of bodies: first the cameras, and then the markers' centres. Each body has a
 // twist, and the logarithm of a scaling about its origin. Markers do not scale.
 class MotionSystem {
@@ -176,15 +181,15 @@ class MotionSystem {
 
   // `loss_scale` multiplies the expected errors in the robust loss. The damping fixes the common motion of all bodies,
   // and the prior on the depth corrections their common scale.
-  MotionSystem(std::span<const Camera> cameras, double loss_scale)
+  MotionSystem(std::span<const Camera> cameras, double loss_scale, Corrections corrections)
       : cameras_(cameras),
         loss_scale_(loss_scale),
         gradient_(Eigen::VectorXd::Zero(kSize * (cameras.size() + kMarkerCount))),
         hessian_(Eigen::MatrixXd::Identity(gradient_.size(), gradient_.size())) {
     for (size_t index = 0; index < cameras.size(); ++index) {
       const auto row = static_cast<Eigen::Index>((kSize * index) + 6);
-      hessian_(row, row) = std::pow(kDepthScaleDeviation, -2);
-      gradient_[row] = hessian_(row, row) * std::log(cameras[index].get_depth_correction());
+      hessian_(row, row) = corrections == Corrections::kFree ? std::pow(kDepthScaleDeviation, -2) : 1e14;
+      gradient_[row] = std::log(cameras[index].get_depth_correction()) * std::pow(kDepthScaleDeviation, -2);
     }
   }
 
@@ -228,8 +233,8 @@ class MotionSystem {
 using MarkerCenters = std::map<int, Eigen::Vector3d>;
 
 // One Gauss-Newton step. Without `centers`, it uses only the markers' corners, which tolerates a poor start.
-void refine_poses(std::vector<Camera>& cameras, MarkerCenters& centers, double loss_scale) {
-  MotionSystem system(cameras, loss_scale);
+void refine_poses(std::vector<Camera>& cameras, MarkerCenters& centers, double loss_scale, Corrections corrections) {
+  MotionSystem system(cameras, loss_scale, corrections);
   // Each camera's measurement is part of this many pairs.
   const double pair_count = std::max(1.0, static_cast<double>(cameras.size()) - 1);
   for (size_t source = 0; source < cameras.size(); ++source) {
@@ -252,6 +257,15 @@ void refine_poses(std::vector<Camera>& cameras, MarkerCenters& centers, double l
     cameras[index].pose = to_motion(changes.col(index).head<6>()) * scaled_pose;
   }
   for (auto& [index, center] : centers) center = to_motion(changes.col(cameras.size() + index).head<6>()) * center;
+}
+
+// The James-Stein estimator: corrections that vary no more than their own error would make good sensors worse.
+void shrink_corrections(std::vector<Camera>& cameras) {
+  double squared_sum = 0;
+  for (const Camera& camera : cameras) squared_sum += std::pow(std::log(camera.get_depth_correction()), 2);
+  const double noise_share = std::min(
+      1.0, static_cast<double>(cameras.size()) * std::pow(kCorrectionDeviation, 2) / std::max(squared_sum, 1e-12));
+  for (Camera& camera : cameras) camera.pose.scale(std::pow(camera.get_depth_correction(), -noise_share));
 }
 
 void move_to_studio_coordinates(std::vector<Camera>& cameras, const MarkerCenters& centers) {
@@ -299,12 +313,15 @@ std::map<int, CameraSolution> solve_rig(const std::map<int, CameraView>& views) 
   constexpr double kFinalScale = 4;
   MarkerCenters centers;
   for (int remaining = kMarkerIterationCount - 1; remaining >= 0; --remaining)
-    refine_poses(cameras, centers, kFinalScale * std::pow(1.4, remaining));
+    refine_poses(cameras, centers, kFinalScale * std::pow(1.4, remaining), Corrections::kFree);
   for (int index = 0; index < kMarkerCount; ++index) {
     if (const std::optional<Eigen::Vector3d> center = locate_marker(cameras, index)) centers[index] = *center;
   }
   for (int remaining = kSurfaceIterationCount - 1; remaining >= 0; --remaining)
-    refine_poses(cameras, centers, kFinalScale * std::pow(1.2, std::max(remaining - 5, 0)));
+    refine_poses(cameras, centers, kFinalScale * std::pow(1.2, std::max(remaining - 5, 0)), Corrections::kFree);
+  shrink_corrections(cameras);
+  for (int iteration = 0; iteration < kFinalIterationCount; ++iteration)
+    refine_poses(cameras, centers, kFinalScale, Corrections::kFixed);
   move_to_studio_coordinates(cameras, centers);
   std::map<int, CameraSolution> solutions;
   for (const Camera& camera : cameras) solutions.emplace(camera.index, measure_residuals(cameras, camera));

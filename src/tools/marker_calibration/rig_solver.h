@@ -5,7 +5,8 @@
 //    sightings of a marker's corner. Later steps add a bundle adjustment of the markers' centres, and the
 //    point-to-plane distances between overlapping surfaces. The loss is robust, and its scale shrinks to the sensors'
 //    expected error.
-// 3. The result is moved so that the floor is level, marker 0 is the origin and marker 1 is on the +Z axis.
+// 3. The scales are reduced to what exceeds their own error, and a few steps fit the poses to them.
+// 4. The result is moved so that the floor is level, marker 0 is the origin and marker 1 is on the +Z axis.
 #pragma once
 
 #include "tools/marker_calibration/camera_view.h"
