@@ -4,8 +4,9 @@
 
 **Measure.** The error of a rig is the largest, over its ten cameras and the corners of a stage of 2 by 2 by 2 m, of the
 distance between a point and where the calibration puts that camera's measurement of it. No alignment is fitted first.
-The constants were tuned on seeds 0 to 5 of the stereo and structured-light models. docs/calibration.md has seeds 1000 to
-1019, which were run once.
+The constants were tuned on seeds 0 to 5 of the stereo and structured-light models. Stereo seeds 1000 to 1019 were then held out,
+and one of them **missed the goal, with 10.9 mm** (median 4.3). After the change below, they counted as tuning seeds too.
+docs/calibration.md has seeds 2000 to 2019, which were run once.
 
 **Markers.** An A4 sheet at 3 m is about 15 pixels high. So the markers are of the family with the fewest cells, and are
 detected in an image that is resampled as seen from above the floor. That family accepts many false patterns, so a marker
@@ -19,15 +20,17 @@ must also be square and lie on the plane. Eight sheets give a longer baseline th
 | Directions trusted to 0.0002 instead of 0.0004 radians | Mean 2.5 instead of 3.3 |
 | A depth scale for each camera | Mean 4.1 instead of 2.5 |
 | The same, with errors of 0.2% in depth scale and 0.0005 radians in the colour camera's rotation | Mean 8.5 instead of 15.5 |
+| Depth scales shrunk by the James-Stein estimator (seeds 1000, and 1016 to 1018) | 5.2, 3.0, 3.5 and 2.8, from 10.9, 6.9, 7.9 and 7.8 |
 
 The fixed ripple of the depth sensors, 7 mm at 3 m, tilts each camera's floor, and no averaging removes it. That is why
 colour directions gain so much, and why overlapping surfaces gain nothing with perfect colour cameras (2.4 mm without
 them). With an imperfect factory calibration and no depth scale, they lowered the mean from 16.0 to 13.5 mm at a weight of
-100. The depth scale is kept although it loses on perfect sensors, because real ones are not perfect.
+100. A free depth scale absorbs the ripple of the floor, which caused the miss. Scales are now applied only as far as
+they vary more between cameras than their own error of 0.15%.
 
 **Real depths.** Markers were painted into the colour images of `cello`, ten real Kinect v2 of the CMU Panoptic Studio, at
-the floor of that studio's own calibration. From one frame each, the result was 7 to 16 mm from that calibration by the
-measure above, with marker residuals of 3 to 8 mm. The reference's own error is unknown. This set was looked at after each
+the floor of that studio's own calibration. From one frame each, the result was 8 to 18 mm from that calibration by the
+measure above, with marker residuals of 6 to 9 mm. The reference's own error is unknown. This set was looked at after each
 change, so it is not held out. No photograph of a printed sheet was tested.
 
 **Bumps.** Counting changed pixels cannot tell a dancer from a camera that tilts toward the floor, so the detector aligns
