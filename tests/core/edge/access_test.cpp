@@ -7,7 +7,7 @@
 namespace viewcast::gateway_test {
 namespace {
 
-constexpr size_t kEdgeSiteIndex = 7;
+constexpr SocketAddress kSiblingAddress = make_address(0, 51);
 
 Identity make_edge_identity(uint16_t index) {
   return {.role = Role::kEdge, .site_name = "eu", .index = index};
@@ -49,7 +49,7 @@ class EdgeAccessTest : public AirStudioTest {
   EdgeAccessTest() {
     edge_ = &network_.add_node<EdgeNode>(
         edge_address_, EdgeConfig{.parents = {{make_site_name(0), {make_address(0, 0), make_address(0, 1)}},
-                                              {"eu", {edge_address_, make_address(kEdgeSiteIndex, 1)}}}});
+                                              {"eu", {edge_address_, kSiblingAddress}}}});
     confirm_command(0, /*is_off_air=*/false);
     publish_after_settling();
     edge_->take_frame_counts();
@@ -189,6 +189,56 @@ TEST_P(EdgeAccessTest, RevocationsReachAnEdgesViewersAndEndAnEdge) {
   revoke(2, make_edge_identity(0));
   EXPECT_EQ(publish_to_edge(), Counts{});
   EXPECT_THAT(edge_->edge.get_status(edge_->get_time()).parent_error, testing::HasSubstr("revoked"));
+}
+
+// Sets each state, with up to `max_change_count` random bytes replaced.
+void send_mutated_states(ScriptedPeer& peer, const std::map<Topic, ByteVector>& states, Random& random,
+                         size_t max_change_count) {
+  for (auto [topic, value] : states) {
+    for (size_t count = random.draw_index(max_change_count + 1); count > 0 && !value.empty(); --count)
+      value[random.draw_index(value.size())] = static_cast<uint8_t>(random.draw_bits());
+    peer.transport.set_state(peer.get_time(), peer.gateway, topic, value);
+  }
+}
+
+TEST_P(EdgeAccessTest, AnEdgeServesAgainAfterMutatedMessagesOfItsParentChildAndViewer) {
+  const EdgeDemand demand{.is_selected = true, .deadline = 600ms, .streams = {{make_stream(0, 0), {1, 1}}}};
+  const std::map<Topic, ByteVector> child_states{
+      {Topic::kEdgeDemand, encode_message(demand)},
+      {Topic::kEdgeLoads, encode_message(EdgeLoads{.edges = {{.name = "eu/5", .parent_name = "edge eu/0"}}})}};
+  const std::map<Topic, ByteVector> viewer_states{
+      {Topic::kEdgeSelection, encode_message(EdgeSelection{.term = 1})},
+      {Topic::kViewRequest, encode_message(ViewRequest{.view_id = 1, .ranking = {make_stream(0, 0)}})}};
+  Random random(1);
+  ScriptedPeer& child = connect_to_edge(make_edge_identity(5));
+  ScriptedPeer& viewer = connect_to_edge({Role::kViewer, "eu", 0, "guest"});
+  child.transport.set_heartbeat_interval(child.gateway, kEdgeHeartbeatInterval);
+  send_mutated_states(child, child_states, random, 0);
+  publish_frames();
+  // What the edge sends to a child has the topics of any parent.
+  std::map<Topic, ByteVector> parent_states = child.messages;
+  ASSERT_TRUE(parent_states.contains(Topic::kEdgeStatuses));
+  parent_states[Topic::kEdgeOffer] =
+      encode_message(EdgeOffer{.is_available = true, .origin_name = "hub", .path = {{make_site_id("eu"), 1}}});
+  cut_edge();
+  auto& parent = network_.add_node<ScriptedPeer>(kSiblingAddress, make_edge_identity(1), ProtocolSupport{});
+  run_for(3s);
+  ASSERT_NE(parent.gateway, PeerId::kNone);
+  parent.transport.set_heartbeat_interval(parent.gateway, kEdgeHeartbeatInterval);
+  const auto send_round = [&](size_t max_change_count) {
+    send_mutated_states(parent, parent_states, random, max_change_count);
+    send_mutated_states(child, child_states, random, max_change_count);
+    send_mutated_states(viewer, viewer_states, random, max_change_count);
+    parent.publish_frame(make_stream(0, 0));
+    run_for(33ms);
+  };
+  for (int round = 0; round < 1000; ++round) send_round(2);
+  EXPECT_GT(edge_->edge.get_status(edge_->get_time()).rejected_input_count, 0);
+  for (int round = 0; round < 60; ++round) send_round(0);
+  child.frame_counts.clear();
+  for (int round = 0; round < 30; ++round) send_round(0);
+  EXPECT_EQ(edge_->edge.get_status(edge_->get_time()).parent_name, "edge eu/1");
+  EXPECT_EQ(child.frame_counts[make_stream(0, 0)], 30);
 }
 
 INSTANTIATE_TEST_SUITE_P(StartsOffAir, EdgeAccessTest, testing::Values(true));
