@@ -23,6 +23,18 @@ CpuAdmission::Key CpuAdmission::get_key(const CpuViewer& viewer, size_t index, u
   return {kOutsideBaseTier, static_cast<uint64_t>(viewer.viewer_class), viewer.arrival_index, index};
 }
 
+void CpuAdmission::record_load(double busy_share, Duration batch_wait) {
+  // The CpuBudget neither lowers nor raises its rate at this load.
+  constexpr double kNeutralLoad = 0.95;
+  busy_sample_count_ = busy_share > kNeutralLoad ? busy_sample_count_ + 1 : 0;
+  const bool may_shed = batch_wait > kMaxBatchWait || busy_sample_count_ > kMaxBusySampleCount;
+  budget_.record_load(may_shed ? busy_share : std::min(busy_share, kNeutralLoad), admitted_rate_, requested_rate_);
+  // The rate of a loop with much idle time grows by one or two more steps.
+  for (const double max_load : {0.7, 0.6}) {
+    if (busy_share < max_load) budget_.record_load(busy_share, admitted_rate_, requested_rate_);
+  }
+}
+
 void CpuAdmission::add_claims(const CpuViewer& viewer) {
   for (size_t index = 0; index < viewer.streams.size(); ++index) {
     const LastHopStream& stream = viewer.streams[index];

@@ -7,6 +7,9 @@
 //  3. the further layers of outside viewers, by layer and rank;
 //  4. retained streams.
 // So an overloaded gateway first sheds upper layers, and then refuses the viewers that came last.
+//
+// The handshakes of an arriving audience saturate the loop for a second or two. That sheds nothing while frames are
+// still in time.
 #pragma once
 
 #include <optional>
@@ -33,11 +36,14 @@ class CpuAdmission {
   static constexpr double kLayerCostBytes = 4000;
   // This takes a few percent of a core, so refusing it would not end an overload.
   static constexpr BitRate kMinRate = BitRate::from_mbps(200);
+  // A saturated loop sheds once a viewer's frames wait this long, or after this many samples.
+  static constexpr Duration kMaxBatchWait = 120ms;
+  static constexpr size_t kMaxBusySampleCount = 8;
 
   explicit CpuAdmission(Duration frame_period) : layer_cost_(BitRate::from_transfer(kLayerCostBytes, frame_period)) {}
 
-  // Takes effect with the next update_cutoff.
-  void record_load(double busy_share) { budget_.record_load(busy_share, admitted_rate_, requested_rate_); }
+  // Takes effect with the next update_cutoff. batch_wait is Transport::take_max_batch_wait.
+  void record_load(double busy_share, Duration batch_wait);
   void add_claims(const CpuViewer& viewer);
   // Sets the cutoff for the claims that were added since the previous call.
   void update_cutoff();
@@ -54,6 +60,7 @@ class CpuAdmission {
   BitRate layer_cost_;
   CpuBudget budget_;
   std::vector<std::pair<Key, BitRate>> claims_;  // Only while the budget is limited.
+  size_t busy_sample_count_ = 0;
   BitRate added_rate_;
   BitRate requested_rate_;
   BitRate admitted_rate_;

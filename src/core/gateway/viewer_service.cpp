@@ -110,7 +110,7 @@ void ViewerService::reset_service(TimePoint now) {
 
 void ViewerService::record_cpu_load(double busy_share) {
   if (!has_large_audience() || !context_.is_serving()) return;
-  cpu_admission_.record_load(busy_share);
+  cpu_admission_.record_load(busy_share, context_.transport.take_max_batch_wait());
   poll_timer_.expire_now();
 }
 

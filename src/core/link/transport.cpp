@@ -4,6 +4,7 @@
 
 #include <numeric>
 #include <unordered_map>
+#include <utility>
 
 #include "core/base/error.h"
 #include "core/link/control_pacer.h"
@@ -121,7 +122,9 @@ class Transport::Implementation final : public SessionListener, public FrameRece
       TimePoint uplink_time = context.uplink_batches.get_due_time();
       if (uplink_time <= now) uplink_time = capacity.get_next_uplink_send_time(now);
       if (std::min(inside_time, uplink_time) > now) return std::min(inside_time, uplink_time);
-      PeerLink* link = find_link((inside_time <= now ? context.inside_batches : context.uplink_batches).take_viewer());
+      BatchQueue& batches = inside_time <= now ? context.inside_batches : context.uplink_batches;
+      max_batch_wait = std::max(max_batch_wait, now - batches.get_due_time());
+      PeerLink* link = find_link(batches.take_viewer());
       if (link == nullptr) continue;
       link->get_path().start_batch();
       link->run_timers(now, /*is_feedback_due=*/false);
@@ -165,6 +168,7 @@ class Transport::Implementation final : public SessionListener, public FrameRece
   ControlWriter writer;
   ControlPacer control_pacer;
   RateMeter relay_meter;
+  Duration max_batch_wait{};
   std::unordered_map<PeerId, std::unique_ptr<PeerLink>> links;
   std::unordered_map<SiteId, std::vector<PeerLink*>> site_links;
   std::vector<std::unique_ptr<PeerLink>> closed_links;
@@ -297,6 +301,10 @@ void Transport::set_viewer_batching(ViewerBatching batching) {
 
 ViewerBatching Transport::get_viewer_batching() const {
   return implementation_->context.viewer_batching;
+}
+
+Duration Transport::take_max_batch_wait() {
+  return std::exchange(implementation_->max_batch_wait, {});
 }
 
 PeerClock* Transport::find_peer_clock(PeerId peer) {

@@ -126,6 +126,8 @@ class Transport final : public Endpoint {
   void set_deadline(Duration deadline);
   void set_viewer_batching(ViewerBatching batching);
   [[nodiscard]] ViewerBatching get_viewer_batching() const;
+  // The longest time that a due batch has waited since the previous call.
+  Duration take_max_batch_wait();
   // Halves the queue that pacing keeps in the uplink and the links, and with it the late wakeup that the queue covers.
   void set_low_latency(bool is_enabled);
   // A changed capacity restarts its estimate, and a changed limit applies at once.

@@ -20,8 +20,8 @@ class CpuAdmissionTest : public testing::Test {
     viewers_.push_back({viewer_class, viewers_.size(), accepts_partial_frames, streams_});
   }
 
-  void record_load(double busy_share) {
-    admission_.record_load(busy_share);
+  void record_load(double busy_share, Duration batch_wait = 200ms) {
+    admission_.record_load(busy_share, batch_wait);
     for (const CpuViewer& viewer : viewers_) admission_.add_claims(viewer);
     admission_.update_cutoff();
   }
@@ -71,6 +71,14 @@ TEST_F(CpuAdmissionTest, RefusesWholeStreamsOfAViewerThatNeedsWholeFrames) {
   const std::vector<Limits> reductions = list_reductions();
   for (const Limits& limits : reductions) EXPECT_EQ(std::ranges::count(limits, 1), 0);
   EXPECT_EQ(reductions.at(1), (Limits{kAll, kAll, kAll, kAll, 0, 0}));
+}
+
+TEST_F(CpuAdmissionTest, ShedsLaterWhileFramesAreInTime) {
+  for (int count = 0; count < 3; ++count) add_viewer(ViewerClass::kOutside);
+  for (int count = 0; count < 10; ++count) record_load(1, 50ms);
+  EXPECT_EQ(get_limits(), Limits(6, kAll));
+  record_load(1, 50ms);
+  EXPECT_NE(get_limits(), Limits(6, kAll));
 }
 
 TEST_F(CpuAdmissionTest, AdmitsEverythingAgainOnceTheLoopHasTime) {

@@ -1,6 +1,7 @@
 // A gateway with more than kLargeAudienceSize native viewers.
 #include <gtest/gtest.h>
 
+#include "core/gateway/cpu_admission.h"
 #include "core/gateway/gateway_network.h"
 #include "core/gateway_context/gateway_context.h"
 #include "core/wire/view_messages.h"
@@ -119,7 +120,7 @@ TEST_F(LargeAudienceTest, ASaturatedGatewayShedsUpperLayersAndThenRefusesTheLast
   const ScriptedPeer& first = *viewers_.front();
   const ScriptedPeer& last = *viewers_[kViewerCount - 1];
   const ScriptedPeer& inside = *viewers_.back();
-  run_with_load(0.95, 4);
+  run_with_load(1, CpuAdmission::kMaxBusySampleCount);
   count_frames_of_three_ticks();
   EXPECT_EQ(last.layer_frame_counts[1], 12);
 
@@ -137,7 +138,7 @@ TEST_F(LargeAudienceTest, ASaturatedGatewayShedsUpperLayersAndThenRefusesTheLast
   EXPECT_EQ(get_top_status(last).detail.cause, RefusalCause::kCpuFull);
   EXPECT_EQ(inside.layer_frame_counts[1], 12);
 
-  run_with_load(0.5, 14);
+  run_with_load(0.5, 6);
   count_frames_of_three_ticks();
   EXPECT_EQ(last.layer_frame_counts[1], 12);
   EXPECT_EQ(get_top_status(last).state, StreamState::kFlowing);
