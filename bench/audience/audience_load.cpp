@@ -14,6 +14,7 @@ namespace {
 struct ThreadResult {
   LoadRecord record;
   double busy_share = 0;
+  Duration longest_turn{};
 };
 
 void run_spectators(const LoadPlan& plan, uint32_t first_index, uint32_t thread_count, ThreadResult& result) {
@@ -25,13 +26,15 @@ void run_spectators(const LoadPlan& plan, uint32_t first_index, uint32_t thread_
   loop.run_until(plan.window_start_time);
   loop.run_until(plan.window_end_time + plan.deadline);
   result.busy_share = loop.get_busy_share();
+  result.longest_turn = loop.get_longest_turn();
   for (Spectator& spectator : spectators) spectator.finish_record();
 }
 
 nlohmann::json summarize_results(const LoadPlan& plan, const std::vector<ThreadResult>& results) {
   LoadRecord total;
   double busy_share = 0;
-  for (const auto& [record, thread_busy_share] : results) {
+  Duration longest_turn{};
+  for (const auto& [record, thread_busy_share, thread_longest_turn] : results) {
     for (const auto& [name, count] : record.counts) total.counts[name] += count;
     for (const auto& [name, count] : record.violations) total.violations[name] += count;
     for (const auto member :
@@ -43,6 +46,7 @@ nlohmann::json summarize_results(const LoadPlan& plan, const std::vector<ThreadR
       (total.*member).add_histogram(record.*member);
     }
     busy_share = std::max(busy_share, thread_busy_share);
+    longest_turn = std::max(longest_turn, thread_longest_turn);
   }
   const auto per_spectator_second = [&](uint64_t count) {
     return static_cast<double>(count) /
@@ -60,7 +64,8 @@ nlohmann::json summarize_results(const LoadPlan& plan, const std::vector<ThreadR
       {"longest_gap_ms", total.longest_gap.format_summary()},
       {"counts", total.counts},
       {"violations", total.violations},
-      {"generator_busy_share", busy_share}};
+      {"generator_busy_share", busy_share},
+      {"generator_longest_turn_ms", longest_turn / 1ms}};
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "client_loop.h"
 
+#include <malloc.h>
 #include <sys/epoll.h>
 
 #include <numeric>
@@ -12,7 +13,11 @@ TimePoint read_monotonic_clock() {
   return TimePoint(std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch()));
 }
 
-ClientLoop::ClientLoop() : epoll_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {}
+ClientLoop::ClientLoop() : epoll_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {
+  // Returning memory to the kernel would stall all threads of the process.
+  [[maybe_unused]] static const bool is_heap_kept =
+      mallopt(M_TRIM_THRESHOLD, 1 << 30) + mallopt(M_TOP_PAD, 64 << 20) == 2;  // NOLINT(concurrency-mt-unsafe)
+}
 
 void ClientLoop::watch_socket(int descriptor, SocketHandler& handler, bool awaits_writability) {
   epoll_event event{.events = awaits_writability ? EPOLLIN | EPOLLOUT : EPOLLIN, .data = {.ptr = &handler}};
@@ -30,7 +35,7 @@ void ClientLoop::run_until(TimePoint end_time) {
   const TimePoint start_time = read_monotonic_clock();
   Duration sleep_time{};
   std::array<epoll_event, 256> events{};
-  while (read_monotonic_clock() < end_time) {
+  for (TimePoint turn_time = start_time; turn_time < end_time;) {
     const auto event_count =
         static_cast<size_t>(std::max(epoll_wait(epoll_.get(), events.data(), events.size(), 0), 0));
     for (const epoll_event& event : std::span(events).first(event_count))
@@ -42,10 +47,11 @@ void ClientLoop::run_until(TimePoint end_time) {
       handler->timer_time_ = kNever;
       handler->handle_timer();
     }
-    if (event_count >= events.size() / 8) continue;
     const TimePoint sleep_start_time = read_monotonic_clock();
-    std::this_thread::sleep_for(1ms);
-    sleep_time += read_monotonic_clock() - sleep_start_time;
+    if (event_count < events.size() / 8) std::this_thread::sleep_for(1ms);
+    const TimePoint now = read_monotonic_clock();
+    sleep_time += now - sleep_start_time;
+    longest_turn_ = std::max(longest_turn_, now - std::exchange(turn_time, now));
   }
   busy_share_ = 1 - (to_seconds(sleep_time) / to_seconds(end_time - start_time));
 }

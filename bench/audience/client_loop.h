@@ -42,6 +42,8 @@ class ClientLoop {
   void run_until(TimePoint end_time);
   // The share of run_until's time in which the loop did not sleep. Near 1, the load generator limits the result.
   [[nodiscard]] double get_busy_share() const { return busy_share_; }
+  // The longest time between two polls. A stall of the generator looks like one of the server.
+  [[nodiscard]] Duration get_longest_turn() const { return longest_turn_; }
 
  private:
   using Timer = std::pair<TimePoint, TimerHandler*>;
@@ -49,6 +51,7 @@ class ClientLoop {
   FileDescriptor epoll_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   double busy_share_ = 0;
+  Duration longest_turn_{};
 };
 
 // Counts durations in whole milliseconds, up to a minute.

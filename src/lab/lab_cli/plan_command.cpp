@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "daemon/monitoring/status_client.h"
+#include "lab/planner/audience_plan.h"
 #include "lab/planner/plan.h"
 #include "lab/planner/space_recording.h"
 #include "lab/scenario/scenario_file.h"
@@ -23,6 +24,7 @@ struct PlanArguments {
   scenario::Overrides overrides;
   planner::UpgradeOptions upgrades;
   planner::PlanOptions options;
+  planner::AudienceRequest audience;
   bool prints_json = false;
 };
 
@@ -55,6 +57,12 @@ void print_progress(size_t finished_count, size_t run_count) {
 }
 
 void run_plan(PlanArguments arguments) {
+  if (arguments.audience.spectator_count > 0) {
+    const planner::AudiencePlan plan = plan_audience(arguments.audience);
+    return fmt::print(
+        "{}", arguments.prints_json ? format_audience_json(plan) : format_audience_text(arguments.audience, plan));
+  }
+  if (arguments.source.empty()) throw CLI::RequiredError("SOURCE or --spectators");
   arguments.query.url = arguments.source;
   const bool is_url = arguments.source.find("://") != std::string::npos;
   scenario::Scenario scenario = is_url ? record_scenario(arguments.query, arguments.record_s, arguments.upgrades)
@@ -94,13 +102,28 @@ void add_recording_options(CLI::App& group, PlanArguments& arguments) {
   group.add_option("--ca-file", arguments.query.authority_file, "The authority of the listener's TLS certificate");
 }
 
+void add_audience_options(CLI::App& group, planner::AudienceRequest& audience, CLI::Option* source) {
+  CLI::Option* count =
+      group.add_option("--spectators", audience.spectator_count, "Print the edges and the egress for this many")
+          ->check(CLI::Range(1, 100'000'000))
+          ->excludes(source);
+  for (CLI::Option* option :
+       {group.add_option("--spectator-mbps", audience.spectator_mbps, "The rate of one view")
+            ->check(CLI::Range(0.01, 1000.0)),
+        group.add_option("--edge-cores", audience.edge_core_count, "The cores of one edge")->check(CLI::Range(1, 256)),
+        group.add_option("--edge-uplink-mbps", audience.edge_uplink_mbps, "The uplink of one edge")
+            ->check(CLI::Range(1.0, 1e6))}) {
+    option->capture_default_str()->needs(count);
+  }
+}
+
 const CommandRegistration kRegistration([](CLI::App& application) {
   const auto arguments = std::make_shared<PlanArguments>();
   arguments->options.thread_count = testbed::count_available_cores();
-  CLI::App& command = *application.add_subcommand("plan", "Rank upgrades and relays by their simulated gain");
-  command
-      .add_option("SOURCE", arguments->source, "A scenario file, or the http:// or https:// URL of a running gateway")
-      ->required();
+  CLI::App& command = *application.add_subcommand(
+      "plan", "Rank upgrades and relays by their simulated gain, or size the edges of an audience");
+  CLI::Option* source = command.add_option("SOURCE", arguments->source,
+                                           "A scenario file, or the http:// or https:// URL of a running gateway");
   add_upgrade_options(command, arguments->upgrades);
   command.add_option("--seeds", arguments->options.seed_count, "Simulations of each option")
       ->check(CLI::Range(2, 1000))
@@ -113,6 +136,7 @@ const CommandRegistration kRegistration([](CLI::App& application) {
   command.add_option("--duration-s", arguments->overrides.duration_s, "Replaces the scenario's duration_s");
   command.add_flag("--json", arguments->prints_json, "Print JSON");
   add_recording_options(*command.add_option_group("A running space"), *arguments);
+  add_audience_options(*command.add_option_group("An audience"), arguments->audience, source);
   command.callback([arguments] { run_plan(*arguments); });
 });
 

@@ -225,7 +225,7 @@ void ServerSocket::resume_sending() {
 
 void ServerSocket::close() {
   ErrorCode error;
-  socket_.close(error);
+  std::ignore = socket_.close(error);
   unsent_bytes_ = ByteVector();
   sent_signal_.cancel();
 }

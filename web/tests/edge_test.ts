@@ -1,0 +1,189 @@
+// A show of real processes from `viewcast bundle`: one studio with a camera, and two edges that need tickets.
+import assert from "node:assert/strict";
+import { execFileSync, spawn, type ChildProcess } from "node:child_process";
+import { createSocket } from "node:dgram";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { createServer, type AddressInfo } from "node:net";
+import { tmpdir } from "node:os";
+import { resolve } from "node:path";
+import { after, before, describe, test } from "node:test";
+import type { Browser, Page } from "playwright-core";
+import { EXECUTABLE, launchBrowser, openPage, waitUntil } from "./harness.js";
+
+/** Returns two free TCP ports, and then three free UDP ports. */
+async function findFreePorts(): Promise<number[]> {
+  const sockets = [
+    ...[0, 1].map(() => createServer().listen(0, "127.0.0.1")),
+    ...[0, 1, 2].map(() => createSocket("udp4").bind(0, "127.0.0.1")),
+  ];
+  await Promise.all(sockets.map((socket) => once(socket, "listening")));
+  const ports = sockets.map((socket) => (socket.address() as AddressInfo).port);
+  await Promise.all(sockets.map((socket) => once(socket.close(), "close")));
+  return ports;
+}
+
+function formatSpaceFile(ports: number[]): string {
+  const formatEdgeSite = (index: number) => `
+    [[edge_sites]]
+    name = "edge${index}"
+    edges = ["127.0.0.1:${ports[2 + index]}"]
+    listen = ["127.0.0.1:${ports[2 + index]}"]
+    urls = ["http://127.0.0.1:${ports[index]}"]
+    uplink_mbps = 1000
+    threads = 2
+    http = { listen = "127.0.0.1:${ports[index]}" }`;
+  return `
+    space = { deadline_ms = 2000 }
+    time = { source = "none" }
+    [audience]
+    origins = ["home"]
+    deadline_ms = 2000
+    show = "gala"
+    ticket_keys = ["shop.pub"]
+    revoked_tickets = "revoked.txt"
+    [[sites]]
+    name = "home"
+    gateways = ["127.0.0.1:${ports[4]}"]
+    listen = ["127.0.0.1:${ports[4]}"]
+    public_addresses = ["127.0.0.1:${ports[4]}"]
+    uplink_mbps = 1000
+    downlink_mbps = 1000
+    starts_off_air = false
+    cameras = [{ index = 0, position = [0, 1.2, 2.5], orientation = [0, 0, 0, 1] }]
+    ${formatEdgeSite(0)} ${formatEdgeSite(1)}`;
+}
+
+void describe("a public show", () => {
+  const directory = mkdtempSync(`${tmpdir()}/viewcast-edge-`);
+  const exits = new Map<ChildProcess, Promise<unknown[]>>();
+  const edges: ChildProcess[] = [];
+  let urls: string[];
+  let browser: Browser;
+
+  const runCommand = (program: string, command: string) =>
+    execFileSync(program, command.split(" "), { cwd: directory, encoding: "utf8", stdio: "pipe" });
+
+  function startProcess(command: string): ChildProcess {
+    const child = spawn(resolve(EXECUTABLE), command.split(" "), { cwd: directory, stdio: "inherit" });
+    exits.set(child, once(child, "exit"));
+    return child;
+  }
+
+  async function startEdge(index: number): Promise<void> {
+    edges[index] = startProcess(`edge bundles/edges/edge${index}-edge-0/edge.toml`);
+    const isHealthy = async () => (await fetch(`${urls[index]}/healthz`).catch(() => undefined))?.status === 200;
+    await waitUntil(`edge ${index} serves`, isHealthy);
+  }
+
+  async function readBrowserMetric(index: number, name: string): Promise<number> {
+    const token = readFileSync(`${directory}/bundles/edges/edge${index}-edge-0/token`, "utf8").trim();
+    const response = await fetch(`${urls[index]}/metrics`, { headers: { Authorization: `Bearer ${token}` } });
+    return Number(new RegExp(`^viewcast_edge_${name}{kind="browser"} (\\S+)`, "m").exec(await response.text())?.[1]);
+  }
+
+  /** Returns the ticket's id and link. */
+  function createTicket(options = ""): string[] {
+    const command = `ticket shop.key --show gala --expires 1h --url ${urls[0]}/${options}`;
+    return runCommand(resolve(EXECUTABLE), command).trim().split(" ");
+  }
+
+  async function openLink(link: string): Promise<Page> {
+    const page = await openPage(browser);
+    await page.goto(link.replace("/#", "/?panels=details#"));
+    return page;
+  }
+
+  const waitForText = (page: Page, selector: string, text: RegExp) =>
+    page.locator(selector, { hasText: text }).first().waitFor();
+
+  /** Waits until the edge has sent a second's frames, and the page shows points. */
+  async function waitForPicture(page: Page, edgeIndex: number): Promise<void> {
+    const frameCount = await readBrowserMetric(edgeIndex, "sent_frames_total");
+    await waitUntil(
+      "frames are sent",
+      async () => (await readBrowserMetric(edgeIndex, "sent_frames_total")) > frameCount + 15,
+    );
+    await waitForText(page, "#ranking li", /^1home\/0granted/);
+    await waitForText(page, "#statistics", /[1-9][\d,]{2,}points/);
+  }
+
+  before(async () => {
+    const ports = await findFreePorts();
+    urls = ports.slice(0, 2).map((port) => `http://127.0.0.1:${port}`);
+    runCommand("openssl", "genpkey -algorithm EC -pkeyopt ec_paramgen_curve:P-256 -out shop.key");
+    runCommand("openssl", "pkey -in shop.key -pubout -out shop.pub");
+    writeFileSync(`${directory}/revoked.txt`, "");
+    writeFileSync(`${directory}/space.toml`, formatSpaceFile(ports));
+    runCommand(resolve(EXECUTABLE), "bundle space.toml");
+    // A gateway's bundle names the service's state directory, and a fixed port.
+    const gatewayFile = "bundles/gateways/home-gateway-0/gateway.toml";
+    const text = readFileSync(`${directory}/${gatewayFile}`, "utf8");
+    writeFileSync(`${directory}/${gatewayFile}`, text.replace("/var/lib/viewcast/", "").replace(":7480", ":0"));
+    startProcess(`gateway ${gatewayFile}`);
+    const connection = `--gateway 127.0.0.1:${ports[4]} --credential bundles/clients/home/camera-0/credential.pem`;
+    startProcess(`camera --figure --image-height 90 --layout ${gatewayFile} ${connection}`);
+    await startEdge(0);
+    browser = await launchBrowser();
+  });
+
+  after(async () => {
+    for (const child of exits.keys()) child.kill("SIGKILL");
+    await Promise.all(exits.values());
+    rmSync(directory, { recursive: true });
+    await browser.close();
+  });
+
+  void test("a link without a ticket gets the reason and no frame, and metrics need the token", async () => {
+    const page = await openLink(`${urls[0]}/#`);
+    await waitForText(page, "#notice", /this show needs a ticket/);
+    assert.equal(await readBrowserMetric(0, "sent_frames_total"), 0);
+    assert.equal((await fetch(`${urls[0]}/metrics`)).status, 401);
+    await page.close();
+  });
+
+  void test("a spectator watches, moves when the edge drains or is killed, and loses a revoked ticket", async () => {
+    const [id = "", link = ""] = createTicket();
+    const page = await openLink(link);
+    await waitForPicture(page, 0);
+
+    await startEdge(1);
+    edges[0]?.kill("SIGTERM");
+    assert.deepEqual(await exits.get(edges[0] as ChildProcess), [0, null]);
+    await waitForPicture(page, 1);
+
+    await startEdge(0);
+    edges[1]?.kill("SIGKILL");
+    await waitForPicture(page, 0);
+
+    writeFileSync(`${directory}/revoked.txt`, `${id}\n`);
+    runCommand(resolve(EXECUTABLE), "bundle space.toml");
+    edges[0]?.kill("SIGHUP");
+    await waitForText(page, "#notice", /the ticket is revoked/);
+    await waitUntil("the session has ended", async () => (await readBrowserMetric(0, "viewers")) === 0);
+    await page.close();
+  });
+
+  void test("a ticket for another studio gets no frame", async () => {
+    const frameCount = await readBrowserMetric(0, "sent_frames_total");
+    const page = await openLink(createTicket(" --sites away")[1] ?? "");
+    await waitUntil("the session is open", async () => (await readBrowserMetric(0, "viewers")) === 1);
+    await page.waitForTimeout(1500);
+    assert.equal(await readBrowserMetric(0, "sent_frames_total"), frameCount);
+    await page.close();
+  });
+
+  void test("a full edge fails its health check, and redirects a newcomer once", async () => {
+    const path = `${directory}/bundles/edges/edge1-edge-0/edge.toml`;
+    writeFileSync(path, readFileSync(path, "utf8").replace(/max_viewers = \d+/, "max_viewers = 1"));
+    await startEdge(1);
+    edges[0]?.kill("SIGKILL");
+    const page = await openLink((createTicket()[1] ?? "").replace(urls[0] ?? "", urls[1] ?? ""));
+    await waitUntil("the edge is full", async () => /limit/.test(await (await fetch(`${urls[1]}/healthz`)).text()));
+    const response = await fetch(`${urls[1]}/`, { redirect: "manual" });
+    assert.deepEqual([response.status, response.headers.get("location")], [307, `${urls[0]}/?redirected`]);
+    assert.equal((await fetch(`${urls[1]}/?redirected`, { redirect: "manual" })).status, 200);
+    await waitForPicture(page, 1);
+    await page.close();
+  });
+});
