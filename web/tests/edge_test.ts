@@ -71,6 +71,7 @@ void describe("a public show", () => {
   }
 
   async function startEdge(index: number): Promise<void> {
+    if (edges[index]) await exits.get(edges[index]);
     edges[index] = startProcess(`edge bundles/edges/edge${index}-edge-0/edge.toml`);
     const isHealthy = async () => (await fetch(`${urls[index]}/healthz`).catch(() => undefined))?.status === 200;
     await waitUntil(`edge ${index} serves`, isHealthy);
@@ -162,6 +163,26 @@ void describe("a public show", () => {
     await waitForText(page, "#notice", /the ticket is revoked/);
     await waitUntil("the session has ended", async () => (await readBrowserMetric(0, "viewers")) === 0);
     await page.close();
+  });
+
+  void test("a spectator leaves an edge that has lost its parents", async () => {
+    await startEdge(1);
+    // With one edge running, the page cannot prefer the other.
+    edges[0]?.kill("SIGKILL");
+    const page = await openLink((createTicket()[1] ?? "").replace(urls[0] ?? "", urls[1] ?? ""));
+    await waitForPicture(page, 1);
+    await startEdge(0);
+    const path = `${directory}/bundles/edges/edge1-edge-0/edge.toml`;
+    const text = readFileSync(path, "utf8");
+    // The only parent that remains is the edge itself.
+    writeFileSync(path, text.replaceAll(/\[\[parents\]\]\nname = "(home|edge0)"\n.*/g, ""));
+    edges[1]?.kill("SIGHUP");
+    await waitUntil("the edge is empty", async () => (await readBrowserMetric(1, "viewers")) === 0);
+    await waitForPicture(page, 0);
+    edges[1]?.kill("SIGKILL");
+    writeFileSync(path, text);
+    await page.close();
+    await waitUntil("the session has ended", async () => (await readBrowserMetric(0, "viewers")) === 0);
   });
 
   void test("a ticket for another studio gets no frame", async () => {

@@ -19,6 +19,8 @@ namespace {
 constexpr Duration kMaintenanceInterval = 100ms;
 // viewcast-edge.service waits longer than this before it kills the process.
 constexpr Duration kMaxDrainTime = 10s;
+// An edge normally finds another parent sooner. After this time, its browsers try other edges.
+constexpr Duration kMaxParentlessTime = 700ms;
 
 // Each connection needs a descriptor, and the usual soft limit is 1,024.
 void raise_open_file_limit(size_t max_viewer_count) {
@@ -86,7 +88,7 @@ class HostedEdge final : public Endpoint {
     drain_end_time_ = now + kMaxDrainTime;
     write_log(now, "draining");
     edge_.start_draining();
-    if (web_service_) web_service_->start_draining();
+    if (web_service_) web_service_->set_drain_reason(SessionEndReason::kDraining);
   }
 
  private:
@@ -129,6 +131,11 @@ class HostedEdge final : public Endpoint {
     EdgeReport report{security_->get_identity(), now - start_time_, edge_.get_status(now), busy_share};
     if (web_service_) web_service_->publish_report(report);
     log_changes(now, report);
+    if (report.edge.state != EdgeState::kNoParent) parent_time_ = now;
+    if (web_service_ && !drain_end_time_) {
+      const bool is_cut_off = has_other_edge_ && now > parent_time_ + kMaxParentlessTime;
+      web_service_->set_drain_reason(is_cut_off ? std::optional(SessionEndReason::kUpstreamLost) : std::nullopt);
+    }
     if (drain_end_time_ &&
         (now >= *drain_end_time_ || (edge_.is_idle() && (report.count_browsers() == 0 || !has_other_edge_)))) {
       stop_edge(now);
@@ -194,6 +201,7 @@ class HostedEdge final : public Endpoint {
   bool has_other_edge_ = false;  // To which browsers can move.
   TimePoint maintenance_time_ = start_time_;
   Duration cpu_time_ = read_thread_cpu_time();  // At maintenance_time_.
+  TimePoint parent_time_ = kDistantPast;        // When the edge last had a parent.
   std::optional<TimePoint> drain_end_time_;
   std::string logged_parent_line_;
   std::optional<SessionEndReason> logged_refusal_;

@@ -146,8 +146,9 @@ void EdgeWebService::replace_settings(const EdgeSettings& settings) {
   edge_urls_ = web.site_urls;
 }
 
-void EdgeWebService::start_draining() {
-  for (const auto& worker : workers_) worker->get_hub().post_drain();
+void EdgeWebService::set_drain_reason(std::optional<SessionEndReason> reason) {
+  if (std::exchange(drain_reason_, reason) == reason) return;
+  for (const auto& worker : workers_) worker->get_hub().post_drain(reason);
 }
 
 std::shared_ptr<const EdgeReport> EdgeWebService::get_report() const {

@@ -22,8 +22,8 @@ class EdgeWebService {
   void publish_report(EdgeReport& report);
   // Ends the sessions that the new ticket rules do not admit.
   void replace_settings(const EdgeSettings& settings);
-  // Asks every browser to move to another edge, and refuses new ones.
-  void start_draining();
+  // As ViewerHub::post_drain. Repeating the same reason does nothing.
+  void set_drain_reason(std::optional<SessionEndReason> reason);
 
   [[nodiscard]] std::string get_url() const { return server_->get_origin().format_url(); }
   [[nodiscard]] size_t get_thread_count() const { return workers_.size(); }
@@ -36,6 +36,7 @@ class EdgeWebService {
   [[nodiscard]] std::optional<std::string> choose_other_edge(const HttpRequest& request);
 
   const StaticAssets assets_ = load_static_assets(find_asset_directory());
+  std::optional<SessionEndReason> drain_reason_;
   TicketGate ticket_gate_;
   std::atomic<uint64_t> refused_ticket_count_ = 0;
 

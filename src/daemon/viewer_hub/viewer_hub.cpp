@@ -109,9 +109,10 @@ void ViewerHub::post_access_check() {
   post_task([this](TimePoint now, LastHop& /*last_hop*/) { check_access(now); });
 }
 
-void ViewerHub::post_drain() {
-  post_task([this](TimePoint now, LastHop& last_hop) {
-    is_draining_ = true;
+void ViewerHub::post_drain(std::optional<SessionEndReason> reason) {
+  post_task([this, reason](TimePoint now, LastHop& last_hop) {
+    drain_reason_ = reason;
+    if (!reason) return;
     for (const auto& [id, session] : sessions_) last_hop.drain_session(now, id);
   });
 }
@@ -124,7 +125,7 @@ void ViewerHub::post_site_urls(std::vector<std::string> site_urls) {
 }
 
 std::optional<SessionEndReason> ViewerHub::find_refusal() const {
-  return is_draining_ ? SessionEndReason::kDraining : last_hop_.find_refusal();
+  return drain_reason_ ? drain_reason_ : last_hop_.find_refusal();
 }
 
 ViewerHubStatus ViewerHub::get_status() const {
@@ -134,7 +135,7 @@ ViewerHubStatus ViewerHub::get_status() const {
 
 std::unique_ptr<WebSocketHandler> ViewerHub::open_session(ViewerSessionConfig config, WebSocketNotifier notify,
                                                           AccessCheck has_access) {
-  if (is_draining_) return refuse_session(SessionEndReason::kDraining);
+  if (drain_reason_) return refuse_session(*drain_reason_);
   const PeerId id = allocate_session_id();
   const bool needs_pings = config.location == SessionLocation::kByRoundTrip;
   if (const auto reason = last_hop_.open_session(read_process_clock(), id, std::move(config))) {

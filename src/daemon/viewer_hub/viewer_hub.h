@@ -44,8 +44,9 @@ class ViewerHub {
   void post_task(Task task);
   // Ends each session whose AccessCheck fails. The hub also does this once in each kStatusInterval.
   void post_access_check();
-  // Asks every session to move to another edge, and refuses new ones.
-  void post_drain();
+  // With a reason, asks every session to move to another edge, and refuses new ones for that reason. Without one,
+  // accepts sessions again.
+  void post_drain(std::optional<SessionEndReason> reason);
   // Replaces LastHopConfig::site_urls.
   void post_site_urls(std::vector<std::string> site_urls);
   [[nodiscard]] ViewerHubStatus get_status() const;
@@ -80,7 +81,7 @@ class ViewerHub {
   std::unordered_map<PeerId, Session*> sessions_;
   std::deque<PeerId> ready_sessions_;  // Each session is listed at most once.
   bool is_turn_requested_ = false;
-  bool is_draining_ = false;
+  std::optional<SessionEndReason> drain_reason_;
   TimePoint timer_time_ = kNever;
   TimePoint load_time_;
   Duration idle_time_at_load_time_{};
