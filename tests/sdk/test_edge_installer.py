@@ -70,5 +70,3 @@ class EdgeInstallerTest(unittest.TestCase):
         self.assertEqual((self.root / "calls").read_text(), "")
 
 
-if __name__ == "__main__":
-    unittest.main()

@@ -53,6 +53,7 @@ function makeGateway(site: string, pollCount: number): Gateway {
       },
     ],
     cameras: [{ index: 0, is_publishing: true, is_off_air: false, is_sent: true }],
+    edges: [],
     drops: {},
   };
 }

@@ -11,10 +11,10 @@ import { after, before, describe, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
 import { EXECUTABLE, launchBrowser, openPage, waitUntil } from "./harness.js";
 
-/** Returns two free TCP ports, and then three free UDP ports. */
+/** Returns three free TCP ports, and then three free UDP ports. */
 async function findFreePorts(): Promise<number[]> {
   const sockets = [
-    ...[0, 1].map(() => createServer().listen(0, "127.0.0.1")),
+    ...[0, 1, 2].map(() => createServer().listen(0, "127.0.0.1")),
     ...[0, 1, 2].map(() => createSocket("udp4").bind(0, "127.0.0.1")),
   ];
   await Promise.all(sockets.map((socket) => once(socket, "listening")));
@@ -27,8 +27,8 @@ function formatSpaceFile(ports: number[]): string {
   const formatEdgeSite = (index: number) => `
     [[edge_sites]]
     name = "edge${index}"
-    edges = ["127.0.0.1:${ports[2 + index]}"]
-    listen = ["127.0.0.1:${ports[2 + index]}"]
+    edges = ["127.0.0.1:${ports[3 + index]}"]
+    listen = ["127.0.0.1:${ports[3 + index]}"]
     urls = ["http://127.0.0.1:${ports[index]}"]
     uplink_mbps = 1000
     threads = 2
@@ -44,12 +44,13 @@ function formatSpaceFile(ports: number[]): string {
     revoked_tickets = "revoked.txt"
     [[sites]]
     name = "home"
-    gateways = ["127.0.0.1:${ports[4]}"]
-    listen = ["127.0.0.1:${ports[4]}"]
-    public_addresses = ["127.0.0.1:${ports[4]}"]
+    gateways = ["127.0.0.1:${ports[5]}"]
+    listen = ["127.0.0.1:${ports[5]}"]
+    public_addresses = ["127.0.0.1:${ports[5]}"]
     uplink_mbps = 1000
     downlink_mbps = 1000
     starts_off_air = false
+    http = { listen = "127.0.0.1:${ports[2]}" }
     cameras = [{ index = 0, position = [0, 1.2, 2.5], orientation = [0, 0, 0, 1] }]
     ${formatEdgeSite(0)} ${formatEdgeSite(1)}`;
 }
@@ -58,6 +59,7 @@ void describe("a public show", () => {
   const directory = mkdtempSync(`${tmpdir()}/viewcast-edge-`);
   const exits = new Map<ChildProcess, Promise<unknown[]>>();
   const edges: ChildProcess[] = [];
+  /** Of the two edges, and then of the gateway. */
   let urls: string[];
   let browser: Browser;
 
@@ -111,18 +113,18 @@ void describe("a public show", () => {
 
   before(async () => {
     const ports = await findFreePorts();
-    urls = ports.slice(0, 2).map((port) => `http://127.0.0.1:${port}`);
+    urls = ports.slice(0, 3).map((port) => `http://127.0.0.1:${port}`);
     runCommand("openssl", "genpkey -algorithm EC -pkeyopt ec_paramgen_curve:P-256 -out shop.key");
     runCommand("openssl", "pkey -in shop.key -pubout -out shop.pub");
     writeFileSync(`${directory}/revoked.txt`, "");
     writeFileSync(`${directory}/space.toml`, formatSpaceFile(ports));
     runCommand(resolve(EXECUTABLE), "bundle space.toml");
-    // A gateway's bundle names the service's state directory, and a fixed port.
+    // A gateway's bundle names the service's state directory.
     const gatewayFile = "bundles/gateways/home-gateway-0/gateway.toml";
     const text = readFileSync(`${directory}/${gatewayFile}`, "utf8");
-    writeFileSync(`${directory}/${gatewayFile}`, text.replace("/var/lib/viewcast/", "").replace(":7480", ":0"));
+    writeFileSync(`${directory}/${gatewayFile}`, text.replace("/var/lib/viewcast/", ""));
     startProcess(`gateway ${gatewayFile}`);
-    const connection = `--gateway 127.0.0.1:${ports[4]} --credential bundles/clients/home/camera-0/credential.pem`;
+    const connection = `--gateway 127.0.0.1:${ports[5]} --credential bundles/clients/home/camera-0/credential.pem`;
     startProcess(`camera --figure --image-height 90 --layout ${gatewayFile} ${connection}`);
     await startEdge(0);
     browser = await launchBrowser();
@@ -147,6 +149,10 @@ void describe("a public show", () => {
     const [id = "", link = ""] = createTicket();
     const page = await openLink(link);
     await waitForPicture(page, 0);
+    const dashboard = await openPage(browser);
+    await dashboard.goto(`${urls[2]}/dashboard`);
+    await waitForText(dashboard, "#audience tr", /^edge0\/0gateway home\/01\d/);
+    await dashboard.close();
 
     await startEdge(1);
     edges[0]?.kill("SIGTERM");

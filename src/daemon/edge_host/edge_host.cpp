@@ -130,6 +130,8 @@ class HostedEdge final : public Endpoint {
     if (address_tracker_.poll_changes(now)) update_parents(now);
     EdgeReport report{security_->get_identity(), now - start_time_, edge_.get_status(now), busy_share};
     if (web_service_) web_service_->publish_report(report);
+    const EdgeLoad load = report.sum_load();
+    edge_.set_load(load);
     log_changes(now, report);
     if (report.edge.state != EdgeState::kNoParent) parent_time_ = now;
     if (web_service_ && !drain_end_time_) {
@@ -137,7 +139,7 @@ class HostedEdge final : public Endpoint {
       web_service_->set_drain_reason(is_cut_off ? std::optional(SessionEndReason::kUpstreamLost) : std::nullopt);
     }
     if (drain_end_time_ &&
-        (now >= *drain_end_time_ || (edge_.is_idle() && (report.count_browsers() == 0 || !has_other_edge_)))) {
+        (now >= *drain_end_time_ || (edge_.is_idle() && (load.viewer_count == 0 || !has_other_edge_)))) {
       stop_edge(now);
     }
   }

@@ -38,10 +38,16 @@ std::optional<SessionEndReason> EdgeReport::find_refusal() const {
   return std::ranges::find_if(hubs, is_full)->refusal;
 }
 
-uint64_t EdgeReport::count_browsers() const {
-  uint64_t count = 0;
-  for (const ViewerHubStatus& hub : hubs) count += hub.statistics.session_count;
-  return count;
+EdgeLoad EdgeReport::sum_load() const {
+  EdgeLoad load;
+  for (const ViewerHubStatus& hub : hubs) {
+    load.viewer_count += static_cast<uint32_t>(hub.statistics.session_count);
+    load.limited_count += static_cast<uint32_t>(hub.statistics.limited_session_count);
+    load.stalled_count += static_cast<uint32_t>(hub.statistics.stalled_session_count);
+    load.egress_rate += hub.statistics.outside_rate;
+    load.busy_share += static_cast<float>(hub.busy_share / static_cast<double>(hubs.size()));
+  }
+  return load;
 }
 
 std::string format_edge_metrics(const EdgeReport& report) {

@@ -16,7 +16,8 @@ struct EdgeReport {
 
   // Why a load balancer should send this edge no newcomers.
   [[nodiscard]] std::optional<SessionEndReason> find_refusal() const;
-  [[nodiscard]] uint64_t count_browsers() const;
+  // Of the browsers, for Edge::set_load.
+  [[nodiscard]] EdgeLoad sum_load() const;
 };
 
 // In the text format of Prometheus.

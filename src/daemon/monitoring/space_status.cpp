@@ -21,6 +21,7 @@ void adopt_site_figures(GatewayStatus& standby, GatewayStatus active) {
   standby.sites = std::move(active.sites);
   standby.tree_nodes = std::move(active.tree_nodes);
   standby.viewers = std::move(active.viewers);
+  standby.edges = std::move(active.edges);
   standby.cameras = std::move(active.cameras);
   standby.is_off_air = active.is_off_air;
   standby.is_off_air_since_start = active.is_off_air_since_start;

@@ -183,6 +183,7 @@ class StatusConverter {
             {"sites", convert_elements(gateway.sites, [&](const auto& site) { return convert_site(site, usage); })},
             {"viewers",
              convert_elements(gateway.viewers, [&](const auto& viewer) { return convert_viewer(viewer, usage); })},
+            {"edges", convert_elements(gateway.edges, convert_edge)},
             {"cameras", convert_elements(gateway.cameras, std::bind_front(convert_camera, std::cref(gateway)))},
             {"drops", std::move(drops)},
             {"version_mismatches", convert_elements(gateway.version_mismatches, convert_version_mismatch)}};
@@ -295,6 +296,16 @@ class StatusConverter {
         {"is_slow", camera.is_slow},
         {"sensor_fps", camera.sensor_period_s > 0 ? Json(round_to_thousandths(1.0 / camera.sensor_period_s)) : Json()},
         {"layers", std::move(layers)}};
+  }
+
+  static Json convert_edge(const EdgeLoad& edge) {
+    return {{"name", edge.name},
+            {"parent", edge.parent_name},
+            {"viewer_count", edge.viewer_count},
+            {"limited_count", edge.limited_count},
+            {"stalled_count", edge.stalled_count},
+            {"egress_mbps", round_to_thousandths(edge.egress_rate.to_mbps())},
+            {"cpu_percent", std::round(100 * edge.busy_share)}};
   }
 
   static Json convert_descriptor(const TrackDescriptor& descriptor) {

@@ -8,7 +8,7 @@ import { createEventList, createProblemGroups, getVerdict } from "./problems.js"
 import { type Gateway, filterBySite, getSiteNames, type SpaceHistory, type SpaceStatus } from "./status.js";
 import { StatusSource, TokenError } from "./status_source.js";
 import { createStreamButtons, createTree, searchTrees } from "./streams.js";
-import { createDropTable, createLinkTable, createSiteTable, createViewerTable } from "./tables.js";
+import { createAudienceTable, createDropTable, createLinkTable, createSiteTable, createViewerTable } from "./tables.js";
 import { formatTime } from "./time_text.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -74,6 +74,8 @@ function renderPage(): void {
   patchElement("watchers", ...createWatcherList(spaceStatus));
   patchElement("sites", createSiteTable(site ? [site] : names, gateways, problems));
   patchElement("viewers", createViewerTable(gateways, problems));
+  getElement("audience-card").hidden = gateways.every(({ edges }) => edges.length === 0);
+  patchElement("audience", createAudienceTable(gateways));
   patchElement("links", createLinkTable(gateways, problems, site !== ""));
   patchElement("drops", createDropTable(gateways));
   renderStreams(spaceStatus);

@@ -50,6 +50,16 @@ export interface ViewerStatus {
 
 export type TimingProof = "unverified" | "coarse" | "precise";
 
+export interface Edge {
+  name: string;
+  parent: string;
+  viewer_count: number;
+  limited_count: number;
+  stalled_count: number;
+  egress_mbps: number;
+  cpu_percent: number;
+}
+
 export interface Gateway {
   site: string;
   index: number;
@@ -68,6 +78,7 @@ export interface Gateway {
   sites: { site: string; link: Link | null }[];
   viewers: ViewerStatus[];
   cameras: { index: number; is_publishing: boolean; is_off_air: boolean; is_sent: boolean }[];
+  edges: Edge[];
   drops: Record<string, number>;
 }
 

@@ -132,6 +132,23 @@ export function createViewerTable(gateways: Gateway[], problems: Problem[]): HTM
   return createTable(["Viewer", "Site", "Quality", "Latency", "Last hop Mbps", "Refusals so far", "Ranking"], rows);
 }
 
+export function createAudienceTable(gateways: Gateway[]): HTMLElement {
+  const rows = gateways.flatMap((gateway) =>
+    gateway.edges.map((edge): Row => ({
+      key: `${edge.name} ${gateway.site}`,
+      gateway,
+      cells: [
+        edge.name,
+        edge.parent,
+        ...[edge.viewer_count, edge.limited_count, edge.stalled_count].map(String),
+        edge.egress_mbps.toFixed(1),
+        `${edge.cpu_percent}%`,
+      ],
+    })),
+  );
+  return createTable(["Edge", "Fed by", "Viewers", "Lacking a layer", "Stalled", "Egress Mbps", "CPU"], rows);
+}
+
 export function createLinkTable(gateways: Gateway[], problems: Problem[], includesIdleLinks: boolean): HTMLElement {
   const rows = gateways.flatMap((gateway) =>
     gateway.sites.flatMap(({ site, link }): Row[] => {

@@ -1,0 +1,54 @@
+# The write path of an edge's WebSockets
+
+## Problem
+
+A browser cost a gateway 0.17 Gbit per CPU-second. The target is 10,000 browsers of 3 Mbps on 8 cores, which leaves 53 µs
+for one viewer's instant of 25,000 bytes, acknowledgements and view changes included. nginx with Nchan needs about 40 µs
+for the same bytes as one message, and ranks nothing.
+
+## Roofline
+
+Shares of a profile of 600 viewers on one core, scaled to the 40 µs that an instant takes on idle cores. On loopback the
+sender also pays for the receiver's TCP input, and this kernel zeroes every page that it allocates.
+
+| Part | µs | Could it be less? |
+| --- | --- | --- |
+| One `send` with its copy, page allocation and delivery | 12 to 15 | Only with a real interface |
+| AES-128-GCM with VAES | 2 | No |
+| Receiving an acknowledgement: `epoll`, two `recv`, OpenSSL, Beast | 8 to 10 | Yes, with fewer acknowledgements |
+| The last hop's schedule and the connection's objects, all cold in the cache | 10 to 12 | Yes, with denser state |
+| Timers and wakeups | 3 to 5 | They vanish near full load |
+
+So the floor is about 16 µs, and only about 10 µs of today's cost depend on the bytes. That is why dropping upper layers
+frees little CPU time.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Beast on Asio's SSL stream, as in 0.4.0 | Not measured, since it cannot serve the last hop: it needs a message's buffers until the kernel has taken them, and it makes one `send` for each record |
+| Kernel TLS | Not measured: the kernel here has no `tls` module. OpenSSL 3.0 would also give it only one buffer for each call |
+| OpenSSL with a BIO that collects all records for one `send` | 2.6 to 2.75 Gbit per CPU-second on a loaded machine, where nginx had 4.2. libcrypto, libssl and their two copies took 25% |
+| The same, with `RecordWriter` for TLS 1.3 with AES-128-GCM (chosen) | Encryption takes 5%. In three alternating runs on idle cores, 10,000 viewers on 8 cores got 4 to 17% of their frames whole before this change, and 45 to 63% after it |
+
+`RecordWriter` does what kernel TLS does: OpenSSL runs the handshake and decrypts, and hands over the sending key. The
+danger is a repeated nonce. So the server sends no session ticket, takes over only if the handshake's last step wrote
+nothing, and discards all that OpenSSL writes afterwards. Other ciphers and TLS 1.2 stay with OpenSSL.
+
+Beast still parses requests and the clients' frames. Frames to the client bypass it, and need only their header.
+
+## Handshakes
+
+A join costs about 1 ms, of which 0.6 ms verify the ticket: libjwt parses the PEM key on each call, and the signature
+itself takes 0.07 ms.
+
+The first design ran handshakes in slices of 1 ms between two polls. They then counted as load. In a join burst the last
+hop saw a full core and refused newcomers, whose retries kept the core full: 586 of 600 viewers stayed blank. That run's
+clients also offered P-384, which browsers do not, and which made a handshake take over 3 ms. Now a handshake runs when
+the loop has nothing else to do, or after 3 ms of other work, and spare time that it uses counts as idle.
+
+## Not tried
+
+- A network with delay or loss. The kernel here has no `netem`, so Wi-Fi, mobile lines and 1% loss over real TCP are
+  unmeasured.
+- CUBIC. The machine refused a change of the congestion control, so all runs used BBR, whose pacing costs CPU time.
