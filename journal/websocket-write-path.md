@@ -44,7 +44,7 @@ itself takes 0.07 ms.
 
 The first design ran handshakes in slices of 1 ms between two polls. They then counted as load. In a join burst the last
 hop saw a full core and refused newcomers, whose retries kept the core full: 586 of 600 viewers stayed blank. That run's
-clients also offered P-384, which browsers do not, and which made a handshake take over 3 ms. Now a handshake runs when
+clients also offered P-384, which browsers do not, and whose arithmetic dominated the profile. Now a handshake runs when
 the loop has nothing else to do, or after 3 ms of other work, and spare time that it uses counts as idle.
 
 ## Not tried

@@ -68,5 +68,3 @@ class EdgeInstallerTest(unittest.TestCase):
         self.assertIn(b"expected ticket_keys", result.stderr)
         self.assertEqual((self.root / "etc/edge.toml").read_text(), installed_text)
         self.assertEqual((self.root / "calls").read_text(), "")
-
-

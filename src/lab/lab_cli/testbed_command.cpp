@@ -103,6 +103,9 @@ const CommandRegistration kDemoRegistration([](CLI::App& application) {
   command->add_option("--rate-scale", options->rate_scale,
                       "Scales streams and links; the default depends on the number of cores");
   command->add_option("--duration-s", options->duration_s, "Replaces the rehearsal's duration");
+  command
+      ->add_option("--spectators", options->spectator_count, "Adds two edges and this many spectators, each a process")
+      ->check(CLI::Range(0, 200));
   command->callback([options] { exit_with_code(testbed::run_demo(*options)); });
 });
 

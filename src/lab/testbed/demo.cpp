@@ -61,6 +61,26 @@ void fit_to_machine(size_t core_count, scenario::Scenario& scenario) {
   scenario.viewers = std::move(viewers);
 }
 
+// Two edges below the studio with the fastest uplink. The spectators move as the studios' own viewers do.
+void add_audience(size_t spectator_count, scenario::Scenario& scenario) {
+  constexpr double kEdgeMbps = 100'000;
+  const size_t origin_index =
+      std::ranges::max_element(scenario.sites, {}, &scenario::Site::uplink_mbps) - scenario.sites.begin();
+  const size_t edge_site_index = scenario.sites.size();
+  scenario.sites.push_back(
+      {.name = "audience", .uplink_mbps = kEdgeMbps, .downlink_mbps = kEdgeMbps, .role = scenario::SiteRole::kEdge});
+  scenario.links.push_back({{origin_index, edge_site_index}, {.mbps = kEdgeMbps, .delay_ms = 5}});
+  const size_t studio_viewer_count = scenario.viewers.size();
+  for (size_t index = 0; index < spectator_count; ++index) {
+    scenario::Viewer spectator = scenario.viewers[(index * 7) % studio_viewer_count];
+    spectator.name = fmt::format("spectator-{}", index);
+    spectator.site_index = edge_site_index;
+    spectator.max_streams = std::min(spectator.max_streams, 4);
+    spectator.last_hop = {.mbps = 100, .delay_ms = 10};
+    scenario.viewers.push_back(std::move(spectator));
+  }
+}
+
 std::string format_bar(double share) {
   const auto length = static_cast<size_t>(std::clamp(share, 0.0, 1.0) * kBarWidth);
   return fmt::format("{:.<{}} {:5.1f}%", std::string(length, '#'), kBarWidth, share * 100);
@@ -127,12 +147,18 @@ int run_demo(const DemoOptions& options) {
   if (!options.rate_scale) fit_to_machine(count_available_cores(), scenario);
   scenario::apply_overrides({.rate_scale = options.rate_scale, .duration_s = options.duration_s}, scenario);
   print_introduction(scenario);
+  if (options.spectator_count > 0) add_audience(options.spectator_count, scenario);
 
   const RunReport run_report = run_with_pages(scenario, options.output_directory);
   if (run_report.was_interrupted) return get_exit_code(run_report);
 
   const checker::Report report = checker::check_run(scenario, history::read_run_history(options.output_directory));
   print_summary(scenario, report.scores);
+  if (report.audience_scores) {
+    fmt::print("{} spectators behind two edges get the capacity that the studios leave\n", options.spectator_count);
+    fmt::print("  {:<26}{}\n", "view quality", format_bar(report.audience_scores->view_quality));
+    fmt::print("  {:<26}{}\n\n", "view coverage", format_bar(report.audience_scores->view_coverage));
+  }
   fmt::print("{}\n{}Every score: viewcast check {}\n", format_run_report_text(run_report),
              checker::format_violations(report), options.output_directory.string());
   const bool is_interactive = isatty(STDIN_FILENO) != 0 && isatty(STDOUT_FILENO) != 0;

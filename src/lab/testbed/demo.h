@@ -10,6 +10,7 @@ struct DemoOptions {
   std::filesystem::path output_directory = "runs/demo";
   std::optional<double> rate_scale;  // If absent, the load is fitted to the number of cores.
   std::optional<double> duration_s;
+  size_t spectator_count = 0;  // Native viewers behind two edges.
 };
 
 // Returns the exit code.
