@@ -11,9 +11,13 @@ A JSON Web Token is the format that every shop can sign. Debian 12 has three C o
 
 | Library | Result |
 | --- | --- |
-| libjwt 1.10 (chosen) | Small, on OpenSSL, and gets Debian's security updates. It has ES256 but no EdDSA. It trusts the token's `alg`, so the caller must require ES256; a test signs with HS256 and the public key |
+| libjwt 1.10 (chosen) | Small, on OpenSSL, and gets Debian's security updates. It has ES256 but no EdDSA. It trusts the token's `alg`, and parses the key for each token |
 | cpp-jwt 1.4 | Header-only, so a security update would not reach an installed package. It also parses the key for each token |
 | Rhonabwy 1.1 | Has EdDSA, but brings GnuTLS as a second TLS library |
+
+libjwt's own verification took 0.6 ms, twice the rest of a join, and a failed edge sends thousands of joins at once. So
+OpenSSL now checks the signature with a key that is parsed once, always as ES256, and libjwt only signs and decodes. No
+unsigned byte reaches a JSON parser. A test signs with HS256 and the public key, and with no algorithm.
 
 ## Simultaneous use
 

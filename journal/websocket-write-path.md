@@ -35,20 +35,23 @@ frees little CPU time.
 danger is a repeated nonce. So the server sends no session ticket, takes over only if the handshake's last step wrote
 nothing, and discards all that OpenSSL writes afterwards. Other ciphers and TLS 1.2 stay with OpenSSL.
 
+With fewer acknowledgements and a calmer CPU budget in the last hop, the same 10,000 viewers got 99 to 100% of their frames
+whole, and one core sent 5.5 to 6.2 Gbit per CPU-second, where nginx had 5.1 to 5.4.
+
 Beast still parses requests and the clients' frames. Frames to the client bypass it, and need only their header.
 
 ## Handshakes
-
-A join costs about 1 ms, of which 0.6 ms verify the ticket: libjwt parses the PEM key on each call, and the signature
-itself takes 0.07 ms.
 
 The first design ran handshakes in slices of 1 ms between two polls. They then counted as load. In a join burst the last
 hop saw a full core and refused newcomers, whose retries kept the core full: 586 of 600 viewers stayed blank. That run's
 clients also offered P-384, which browsers do not, and whose arithmetic dominated the profile. Now a handshake runs when
 the loop has nothing else to do, or after 3 ms of other work, and spare time that it uses counts as idle.
 
+When an edge with 2,500 viewers was killed, the gap was 2.2 to 2.7 s at p99. A connection's three steps each waited at the
+end of one queue, so all completed late, and meanwhile each page dialed further edges, which did all the work again. Now
+a begun handshake goes first, an abandoned one is skipped, and a ticket is cheaper (tickets.md).
+
 ## Not tried
 
-- A network with delay or loss. The kernel here has no `netem`, so Wi-Fi, mobile lines and 1% loss over real TCP are
-  unmeasured.
+- Thousands of viewers on a network with delay or loss. The kernel here has no `netem`.
 - CUBIC. The machine refused a change of the congestion control, so all runs used BBR, whose pacing costs CPU time.

@@ -16,7 +16,10 @@ constexpr size_t kSpareConnectionCount = 4096;
 
 TicketRules load_ticket_rules(const AudienceConfig& audience) {
   TicketRules rules{.is_public = audience.is_public, .show_name = audience.show_name};
-  for (const auto& path : audience.ticket_key_files) rules.public_keys.push_back(load_public_ticket_key(path));
+  for (const auto& path : audience.ticket_key_files) {
+    const std::string key = load_public_ticket_key(path);
+    rules.verifiers.try_emplace(key, key);
+  }
   if (!audience.revoked_tickets_file.empty()) rules.revoked_ids = load_revoked_tickets(audience.revoked_tickets_file);
   return rules;
 }

@@ -11,8 +11,8 @@ namespace viewcast::planner {
 namespace {
 
 // The CPU time of one browser at 15 frames a second, in cores.
-constexpr double kCoresPerSpectator = 500e-6;
-constexpr double kCoresPerMbps = 55e-6;
+constexpr double kCoresPerSpectator = 390e-6;
+constexpr double kCoresPerMbps = 85e-6;
 // The rest absorbs the handshakes of a join burst, and the frames of an instant, which arrive together.
 constexpr double kUsableCpuShare = 0.6;
 // Frame bytes are at most this share of an edge's uplink, as the edge itself assumes.

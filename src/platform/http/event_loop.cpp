@@ -22,24 +22,24 @@ void EventLoop::Implementation::run_tasks() {
 }
 
 void EventLoop::Implementation::destroy_tasks() {
-  background_tasks_.clear();
+  background_tasks_ = {};
   shutdown();
 }
 
-void EventLoop::Implementation::post_background_task(Task task) {
-  background_tasks_.push_back(std::move(task));
+void EventLoop::Implementation::post_background_task(BackgroundKind kind, Task task) {
+  background_tasks_.at(static_cast<size_t>(kind)).push_back(std::move(task));
 }
 
 void EventLoop::Implementation::run_cycle() {
   std::optional<TimePoint> background_time;
   while (poll_one() > 0) {
-    if (background_tasks_.empty()) continue;
+    if (!has_background_task()) continue;
     const TimePoint now = read_steady_clock();
     if (!background_time) background_time = now + kMaxBackgroundDelay;
     if (now >= *background_time) return run_background_task();
   }
   const TimePoint idle_start_time = read_steady_clock();
-  if (background_tasks_.empty()) {
+  if (!has_background_task()) {
     run_one();
   } else {
     run_background_task();
@@ -48,8 +48,9 @@ void EventLoop::Implementation::run_cycle() {
 }
 
 void EventLoop::Implementation::run_background_task() {
-  const Task task = std::move(background_tasks_.front());
-  background_tasks_.pop_front();
+  std::deque<Task>& tasks = background_tasks_[background_tasks_[0].empty() ? 1 : 0];
+  const Task task = std::move(tasks.front());
+  tasks.pop_front();
   task();
 }
 

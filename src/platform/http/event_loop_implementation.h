@@ -1,6 +1,7 @@
 // The Asio side of an EventLoop. Only this module includes this file.
 #pragma once
 
+#include <array>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <deque>
@@ -17,6 +18,10 @@ inline TimePoint read_steady_clock() {
   return TimePoint(std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch()));
 }
 
+// A step of a connection that has begun its handshake runs before any new connection's. In a burst, each connection
+// then completes as early as it can, and its client cancels the attempts that it has started at other servers.
+enum class BackgroundKind : uint8_t { kLaterStep, kFirstStep };
+
 class EventLoop::Implementation : public boost::asio::io_context {
  public:
   // While other tasks keep the loop busy, one background task runs after each such time.
@@ -30,17 +35,20 @@ class EventLoop::Implementation : public boost::asio::io_context {
   void destroy_tasks();
   // For work that may wait, such as a TLS handshake. Such a task runs when no other is ready, so a burst of them takes
   // only the spare time. A connection has at most one, so the connection limit bounds the queue.
-  void post_background_task(Task task);
+  void post_background_task(BackgroundKind kind, Task task);
 
  private:
   friend class EventLoop;
 
+  [[nodiscard]] bool has_background_task() const {
+    return !background_tasks_[0].empty() || !background_tasks_[1].empty();
+  }
   void run_background_task();
   // Returns after one background task, or after one wait for events.
   void run_cycle();
 
   LoopTimer timer_{get_executor()};
-  std::deque<Task> background_tasks_;
+  std::array<std::deque<Task>, 2> background_tasks_;  // By BackgroundKind.
   Duration idle_time_{};
 };
 

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 #include <netinet/tcp.h>
-#include <poll.h>
 
 #include <boost/beast/http.hpp>
 
@@ -61,8 +60,6 @@ void add_socket_state(HttpRequest& request, TcpSocket& socket) {
   socklen_t size = sizeof(info);
   getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
   request.queue_delay = std::max<Duration>((info.tcpi_last_data_recv * 1ms) - kMaxKernelTick, 0ms);
-  pollfd descriptor{.fd = socket.native_handle(), .events = POLLRDHUP};
-  request.is_abandoned = poll(&descriptor, 1, 0) > 0;
   beast::error_code error;
   const tcp::endpoint endpoint = socket.remote_endpoint(error);
   const asio::ip::address ip = endpoint.address();
@@ -113,7 +110,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     http::async_read_header(
         *stream_, buffer_, *parser_, [this, self = shared_from_this()](beast::error_code error, size_t /*size*/) {
           if (!error && beast::websocket::is_upgrade(parser_->get())) {  // Admission may verify a signature.
-            return stream_->get_loop().post_background_task([this, self] { dispatch_request(); });
+            return stream_->get_loop().post_background_task(BackgroundKind::kLaterStep,
+                                                            [this, self] { dispatch_request(); });
           }
           if (!error) return dispatch_request();
           if (error == http::error::header_limit) {
@@ -133,6 +131,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     }
     HttpRequest request = convert_request(message);
     add_socket_state(request, stream_->get_tcp_socket());
+    request.is_abandoned = stream_->is_abandoned();
     add_proxy_state(request, message, server_.policy.get_trusted_proxies());
     if (request.client_address == kUnknownClientAddress && !std::exchange(server_.has_logged_unknown_client, true)) {
       write_log_line(

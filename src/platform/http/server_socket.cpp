@@ -1,5 +1,6 @@
 #include "platform/http/server_socket.h"
 
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -106,12 +107,14 @@ void ServerSocket::start_handshake(std::function<void()> on_success) {
   receive_input([this, self = shared_from_this(), on_success = std::move(on_success)](ErrorCode error, size_t size) {
     if (error) return;
     input_ = ByteSpan(input_buffer_).first(size);
-    loop_.post_background_task([this, self, on_success] { continue_handshake(on_success); });
+    const auto kind = SSL_in_before(tls_.get()) == 1 ? BackgroundKind::kFirstStep : BackgroundKind::kLaterStep;
+    loop_.post_background_task(kind, [this, self, on_success] { continue_handshake(on_success); });
   });
 }
 
 void ServerSocket::continue_handshake(const std::function<void()>& on_success) {
-  if (!socket_.is_open()) return;
+  // A client that has closed its side before the server's first answer can never complete the handshake.
+  if (!socket_.is_open() || (SSL_in_before(tls_.get()) == 1 && is_abandoned())) return;
   const int status = SSL_get_error(tls_.get(), SSL_do_handshake(tls_.get()));
   ERR_clear_error();
   // The last step sends nothing. If it did, it would have used the key, so OpenSSL would have to keep that.
@@ -221,6 +224,11 @@ void ServerSocket::resume_sending() {
     sent_prefix_size_ = 0;
     sent_signal_.cancel();
   });
+}
+
+bool ServerSocket::is_abandoned() {
+  pollfd descriptor{.fd = socket_.native_handle(), .events = POLLRDHUP};
+  return poll(&descriptor, 1, 0) > 0;
 }
 
 void ServerSocket::close() {

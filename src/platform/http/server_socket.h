@@ -46,6 +46,8 @@ class ServerSocket : public std::enable_shared_from_this<ServerSocket> {
     if (!has_unsent_bytes()) return boost::asio::post(get_executor(), std::move(handler));
     sent_signal_.async_wait([handler = std::move(handler)](ErrorCode /*error*/) mutable { handler(); });
   }
+  // Whether the client has closed at least its side of the connection.
+  [[nodiscard]] bool is_abandoned();
   // Pending operations then fail.
   void close();
 

@@ -31,17 +31,54 @@ const unsigned char* get_key_bytes(const std::string& key) {
   return reinterpret_cast<const unsigned char*>(key.data());
 }
 
-// read_key is one of OpenSSL's PEM readers.
-bool is_p256_key(const std::string& pem_text, const auto& read_key) {
+// read_key is one of OpenSSL's PEM readers. Returns null if it fails.
+OpenSslPointer<EVP_PKEY> parse_key(const std::string& pem_text, const auto& read_key) {
   const OpenSslGuard guard;
   const auto input = adopt_object(BIO_new_mem_buf(pem_text.data(), static_cast<int>(pem_text.size())));
   // The callback keeps OpenSSL from prompting for a passphrase.
-  const OpenSslPointer<EVP_PKEY> key(
-      read_key(input.get(), nullptr, [](char*, int, int, void*) { return -1; }, nullptr));
+  return OpenSslPointer<EVP_PKEY>(read_key(input.get(), nullptr, [](char*, int, int, void*) { return -1; }, nullptr));
+}
+
+bool is_p256_key(const std::string& pem_text, const auto& read_key) {
+  const OpenSslPointer<EVP_PKEY> key = parse_key(pem_text, read_key);
   std::array<char, 64> name{};
   const bool has_group = key && EVP_PKEY_get_group_name(key.get(), name.data(), name.size(), nullptr) == 1;
   ERR_clear_error();
   return has_group && std::string_view(name.data()) == SN_X9_62_prime256v1;
+}
+
+// An ES256 signature is two numbers of 32 bytes in base64url (RFC 7518, section 3.4), and OpenSSL expects them in DER.
+// Returns no bytes if `text` is malformed.
+std::vector<uint8_t> convert_signature(std::string_view text) {
+  constexpr size_t kTextSize = 86;
+  constexpr int kNumberSize = 32;
+  if (text.size() != kTextSize) return {};
+  std::vector<uint8_t> base64(text.begin(), text.end());
+  std::ranges::replace(base64, '-', '+');
+  std::ranges::replace(base64, '_', '/');
+  base64.resize(kTextSize + 2, '=');
+  std::array<uint8_t, (2 * kNumberSize) + 2> bytes{};
+  if (EVP_DecodeBlock(bytes.data(), base64.data(), static_cast<int>(base64.size())) != std::ssize(bytes)) return {};
+  const std::unique_ptr<ECDSA_SIG, decltype(&ECDSA_SIG_free)> signature(ECDSA_SIG_new(), ECDSA_SIG_free);
+  check_openssl(signature && ECDSA_SIG_set0(signature.get(), BN_bin2bn(bytes.data(), kNumberSize, nullptr),
+                                            BN_bin2bn(bytes.data() + kNumberSize, kNumberSize, nullptr)) == 1);
+  std::vector<uint8_t> der(static_cast<size_t>(i2d_ECDSA_SIG(signature.get(), nullptr)));
+  uint8_t* output = der.data();
+  i2d_ECDSA_SIG(signature.get(), &output);
+  return der;
+}
+
+bool has_es256_signature(std::string_view token, EVP_PKEY& key) {
+  const size_t signed_size = token.rfind('.');
+  if (signed_size == std::string_view::npos) return false;
+  const std::vector<uint8_t> signature = convert_signature(token.substr(signed_size + 1));
+  if (signature.empty()) return false;
+  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  check_openssl(context && EVP_DigestVerifyInit(context.get(), nullptr, EVP_sha256(), nullptr, &key) == 1);
+  const int status = EVP_DigestVerify(context.get(), signature.data(), signature.size(),
+                                      reinterpret_cast<const uint8_t*>(token.data()), signed_size);
+  ERR_clear_error();
+  return status == 1;
 }
 
 std::chrono::sys_seconds read_time(const JsonField& field) {
@@ -124,15 +161,19 @@ std::string sign_ticket(const Ticket& ticket, const std::string& private_key) {
   return token;
 }
 
-std::optional<Ticket> verify_ticket(const std::string& token, const std::string& public_key) {
+TicketVerifier::TicketVerifier(const std::string& public_key) : key_(parse_key(public_key, PEM_read_bio_PUBKEY)) {
+  check_openssl(key_ != nullptr);
+}
+
+std::optional<Ticket> TicketVerifier::verify_ticket(const std::string& token) const {
   if (token.size() > kMaxTicketSize) throw InputError(fmt::format("the ticket exceeds {} bytes", kMaxTicketSize));
+  // libjwt would parse the key for each token, which takes six times as long as the check. It would also use the
+  // algorithm that the token names. So it gets no key, and only decodes a token whose signature is already verified.
+  if (!has_es256_signature(token, *key_)) return std::nullopt;
   jwt_t* decoded_jwt = nullptr;
-  const int status =
-      jwt_decode(&decoded_jwt, token.c_str(), get_key_bytes(public_key), static_cast<int>(public_key.size()));
+  if (jwt_decode(&decoded_jwt, token.c_str(), nullptr, 0) != 0)
+    throw InputError("the ticket is signed, but is no JSON Web Token");
   const JwtPointer jwt(decoded_jwt, jwt_free);
-  ERR_clear_error();
-  // libjwt verifies with the algorithm that the token names. With HS256, the public key would be the secret.
-  if (status != 0 || jwt_get_alg(jwt.get()) != JWT_ALG_ES256) return std::nullopt;
   return read_claims(adopt_text(jwt_get_grants_json(jwt.get(), nullptr)));
 }
 

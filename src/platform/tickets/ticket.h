@@ -2,8 +2,11 @@
 // claims. The shop's key is unrelated to the space's authority, and an edge holds only its public half.
 #pragma once
 
+#include <openssl/types.h>
+
 #include <chrono>
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -34,8 +37,19 @@ std::string load_private_ticket_key(const std::filesystem::path& path);
 
 // Throws InputError if verify_ticket would refuse the result.
 std::string sign_ticket(const Ticket& ticket, const std::string& private_key);
-// Returns nothing unless public_key has signed `token`. Throws InputError if the token is too large or its signed
-// claims are malformed. It checks neither the show nor the times.
-std::optional<Ticket> verify_ticket(const std::string& token, const std::string& public_key);
+
+// A shop's public key. Its functions are thread-safe.
+class TicketVerifier {
+ public:
+  // `public_key` is a result of load_public_ticket_key.
+  explicit TicketVerifier(const std::string& public_key);
+
+  // Returns nothing unless this key has signed `token`. Throws InputError if the token is too large or its signed
+  // claims are malformed. It checks neither the show nor the times.
+  [[nodiscard]] std::optional<Ticket> verify_ticket(const std::string& token) const;
+
+ private:
+  std::shared_ptr<EVP_PKEY> key_;
+};
 
 }  // namespace viewcast

@@ -66,8 +66,8 @@ bool TicketGate::Admission::is_valid(std::chrono::sys_seconds now) const {
   const std::scoped_lock lock(gate_.mutex_);
   if (ticket_) gate_.replace_excess_sessions(now, *ticket_);
   const TicketRules& rules = *gate_.rules_;
-  return rules.is_public || (ticket_ && !is_replaced_ && std::ranges::count(rules.public_keys, public_key_) > 0 &&
-                             !find_problem(now, *ticket_, rules));
+  return rules.is_public ||
+         (ticket_ && !is_replaced_ && rules.verifiers.contains(public_key_) && !find_problem(now, *ticket_, rules));
 }
 
 void TicketGate::replace_excess_sessions(std::chrono::sys_seconds now, const Ticket& ticket) {
@@ -97,8 +97,8 @@ std::shared_ptr<TicketGate::Admission> TicketGate::admit_spectator(std::chrono::
   }();
   if (rules->is_public) return std::make_shared<Admission>(*this, std::nullopt, "");
   if (token.empty()) throw InputError("this show needs a ticket, and the link has none");
-  for (const std::string& key : rules->public_keys) {
-    std::optional<Ticket> ticket = verify_ticket(token, key);
+  for (const auto& [key, verifier] : rules->verifiers) {
+    std::optional<Ticket> ticket = verifier.verify_ticket(token);
     if (!ticket) continue;
     if (const std::optional<std::string> problem = find_problem(now, *ticket, *rules)) throw InputError(*problem);
     return std::make_shared<Admission>(*this, std::move(ticket), key);

@@ -21,7 +21,7 @@ inline constexpr std::chrono::seconds kSessionOverlap{4};
 struct TicketRules {
   bool is_public = false;  // Everyone is admitted, and tickets are ignored.
   std::string show_name;
-  std::vector<std::string> public_keys;
+  std::map<std::string, TicketVerifier> verifiers;  // By their keys in PEM form.
   std::unordered_set<std::string> revoked_ids;
 };
 

@@ -60,7 +60,10 @@ class TicketGateTest : public testing::Test {
 
   TemporaryDirectory directory_;
   KeyPair shop_ = create_keys("shop");
-  TicketRules rules_{.show_name = "gala", .public_keys = {create_keys("second").public_key, shop_.public_key}};
+  std::string second_key_ = create_keys("second").public_key;
+  TicketRules rules_{
+      .show_name = "gala",
+      .verifiers = {{second_key_, TicketVerifier(second_key_)}, {shop_.public_key, TicketVerifier(shop_.public_key)}}};
   TicketGate gate_{rules_};
   Ticket ticket_{.id = "seat-1", .show_names = {"gala"}, .expiry_time = kNow + seconds(60)};
 };
@@ -90,6 +93,15 @@ TEST_F(TicketGateTest, RefusesForgedAndTruncatedTokens) {
   for (size_t size = 1; size + 1 < token.size(); ++size) expect_refusal(token.substr(0, size), "incomplete");
   expect_refusal("", "needs a ticket");
   expect_refusal(std::string(kMaxTicketSize + 1, 'a'), "exceeds 4096 bytes");
+}
+
+// One signature in 128 has a number with a leading zero byte, which DER omits.
+TEST_F(TicketGateTest, AcceptsEverySignatureOfTheShop) {
+  const TicketVerifier verifier(shop_.public_key);
+  for (int index = 0; index < 600; ++index) {
+    const std::string token = sign_ticket(ticket_, shop_.private_key);
+    ASSERT_EQ(verifier.verify_ticket(token), ticket_) << token;
+  }
 }
 
 TEST_F(TicketGateTest, NamesTheClaimThatItRefuses) {
@@ -144,7 +156,7 @@ TEST_F(TicketGateTest, RevokingATicketOrWithdrawingItsKeyEndsItsSessions) {
   EXPECT_FALSE(revoked->is_valid(kNow));
   expect_refusal(revoked_token, "revoked");
   EXPECT_TRUE(kept->is_valid(kNow));
-  rules_.public_keys.pop_back();
+  rules_.verifiers.erase(shop_.public_key);
   gate_.set_rules(rules_);
   EXPECT_FALSE(kept->is_valid(kNow));
   std::ofstream(path) << "seat-1\nseat-2 seat-3\n";
