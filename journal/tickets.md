@@ -27,3 +27,6 @@ every join waits for, and that a show could lose.
 The newest session wins. Refusing it instead would lock out a spectator whose old connection is dead but not yet closed.
 The first version ended the oldest session at once. But a page tries other edges while it watches, and may reach its own
 edge by a second URL, so it could end its own session. An excess may now last 4 s.
+
+That made the limit nearly void: two pages with one ticket replaced each other in turn, and each got 85% of the frames.
+After a replacement, the ticket now admits no excess session for 30 s.

@@ -139,7 +139,8 @@ void describe("a public show", () => {
 
   void test("a link without a ticket gets the reason and no frame, and metrics need the token", async () => {
     const page = await openLink(`${urls[0]}/#`);
-    await waitForText(page, "#notice", /this show needs a ticket/);
+    await waitForText(page, "#notice", /No access: open the whole link/);
+    assert.match(await (await fetch(`${urls[0]}/api/viewer`)).text(), /this show needs a ticket/);
     assert.equal(await readBrowserMetric(0, "sent_frames_total"), 0);
     assert.equal((await fetch(`${urls[0]}/metrics`)).status, 401);
     await page.close();

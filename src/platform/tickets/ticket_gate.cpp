@@ -48,17 +48,17 @@ std::unordered_set<std::string> load_revoked_tickets(const std::filesystem::path
 TicketGate::Admission::~Admission() {
   if (!ticket_) return;
   const std::scoped_lock lock(gate_.mutex_);
-  const auto entry = gate_.sessions_.find(ticket_->id);
-  if (entry == gate_.sessions_.end()) return;
-  std::erase(entry->second, this);
-  if (entry->second.empty()) gate_.sessions_.erase(entry);
+  const auto entry = gate_.uses_.find(ticket_->id);
+  if (entry == gate_.uses_.end()) return;
+  std::erase(entry->second.sessions, this);
+  if (entry->second.sessions.empty()) gate_.uses_.erase(entry);
 }
 
 void TicketGate::Admission::start_session(std::chrono::sys_seconds now) {
   if (!ticket_) return;
   const std::scoped_lock lock(gate_.mutex_);
   start_time_ = now;
-  gate_.sessions_[ticket_->id].push_back(this);
+  gate_.uses_[ticket_->id].sessions.push_back(this);
   gate_.replace_excess_sessions(now, *ticket_);
 }
 
@@ -71,16 +71,24 @@ bool TicketGate::Admission::is_valid(std::chrono::sys_seconds now) const {
 }
 
 void TicketGate::replace_excess_sessions(std::chrono::sys_seconds now, const Ticket& ticket) {
-  const auto entry = sessions_.find(ticket.id);
-  if (entry == sessions_.end()) return;
-  std::deque<Admission*>& sessions = entry->second;
+  const auto entry = uses_.find(ticket.id);
+  if (entry == uses_.end()) return;
+  std::deque<Admission*>& sessions = entry->second.sessions;
   const size_t limit = ticket.max_session_count;
   // Each permitted session may overlap with one other.
   while (sessions.size() > 2 * limit ||
          (sessions.size() > limit && now >= sessions[limit]->start_time_ + kSessionOverlap)) {
     sessions.front()->is_replaced_ = true;
     sessions.pop_front();
+    entry->second.replacement_time = now;
   }
+}
+
+bool TicketGate::is_in_use(std::chrono::sys_seconds now, const Ticket& ticket) {
+  const std::scoped_lock lock(mutex_);
+  const auto entry = uses_.find(ticket.id);
+  return entry != uses_.end() && entry->second.sessions.size() >= ticket.max_session_count &&
+         now < entry->second.replacement_time + kReplacementInterval;
 }
 
 void TicketGate::set_rules(TicketRules rules) {
@@ -101,6 +109,7 @@ std::shared_ptr<TicketGate::Admission> TicketGate::admit_spectator(std::chrono::
     std::optional<Ticket> ticket = verifier.verify_ticket(token);
     if (!ticket) continue;
     if (const std::optional<std::string> problem = find_problem(now, *ticket, *rules)) throw InputError(*problem);
+    if (is_in_use(now, *ticket)) throw InputError("the ticket is in use on another device");
     return std::make_shared<Admission>(*this, std::move(ticket), key);
   }
   throw InputError("the ticket is incomplete, or no key of this show has signed it with ES256");

@@ -3,6 +3,7 @@
 // When a ticket is used by more sessions than it permits, the oldest one loses its access. A spectator who changes
 // networks is thus not locked out by a connection that the edge still takes for open. The excess may last for
 // kSessionOverlap, because a page opens a second connection to try or to move to an edge, which may be the same one.
+// After a replacement, no session may exceed the limit for kReplacementInterval, or the replaced page would return.
 #pragma once
 
 #include <deque>
@@ -17,6 +18,7 @@ namespace viewcast {
 
 inline constexpr size_t kMaxRevokedTicketsFileSize = 16 << 20;
 inline constexpr std::chrono::seconds kSessionOverlap{4};
+inline constexpr std::chrono::seconds kReplacementInterval{30};
 
 struct TicketRules {
   bool is_public = false;  // Everyone is admitted, and tickets are ignored.
@@ -64,12 +66,18 @@ class TicketGate {
   [[nodiscard]] std::shared_ptr<Admission> admit_spectator(std::chrono::sys_seconds now, const std::string& token);
 
  private:
+  struct TicketUse {
+    std::deque<Admission*> sessions;  // Oldest first. Never empty.
+    std::chrono::sys_seconds replacement_time;
+  };
+
+  [[nodiscard]] bool is_in_use(std::chrono::sys_seconds now, const Ticket& ticket);
   // Requires the mutex.
   void replace_excess_sessions(std::chrono::sys_seconds now, const Ticket& ticket);
 
   std::mutex mutex_;
   std::shared_ptr<const TicketRules> rules_;
-  std::map<std::string, std::deque<Admission*>> sessions_;  // By ticket id, oldest first. No entry is empty.
+  std::map<std::string, TicketUse> uses_;  // By ticket id.
 };
 
 }  // namespace viewcast

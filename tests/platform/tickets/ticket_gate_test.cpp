@@ -135,6 +135,20 @@ TEST_F(TicketGateTest, ASessionBeyondTheLimitEndsTheOldest) {
   EXPECT_TRUE(third->is_valid(later));
 }
 
+TEST_F(TicketGateTest, AReplacedSessionCannotReturnAtOnce) {
+  const std::string token = sign_ticket(ticket_, shop_.private_key);
+  const auto first = start_session(ticket_);
+  auto second = start_session(ticket_);
+  const sys_seconds replacement_time = kNow + kSessionOverlap;
+  ASSERT_FALSE(first->is_valid(replacement_time));
+  const sys_seconds last_refusal_time = replacement_time + kReplacementInterval - seconds(1);
+  EXPECT_THAT([&] { return gate_.admit_spectator(last_refusal_time, token); },
+              ThrowsMessage<InputError>(HasSubstr("in use on another device")));
+  EXPECT_NE(gate_.admit_spectator(last_refusal_time + seconds(1), token), nullptr);
+  second.reset();
+  EXPECT_NE(gate_.admit_spectator(replacement_time, token), nullptr);
+}
+
 TEST_F(TicketGateTest, ShortSessionsCannotExceedTwiceTheLimit) {
   const auto first = start_session(ticket_);
   const auto second = start_session(ticket_);
