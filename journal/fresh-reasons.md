@@ -23,7 +23,4 @@ A new observation replaces the last at once, and expires 1 s after its last rene
 - Letting every observation replace the Forest's `no_frames` at once changed the auction: 4 of 800 random spaces did not come to
   rest in 6 s, against 2 before, and one was a seed of the test. The rule now applies only before a track's first frame.
 
-## Open
-
-Of 10,000 schedules from seed 52000000, 22 had a false reason or cause, and one broke `invariant.unbounded_queue`. Ten of the 22
-state that capture times are unknown, with an error of about 60 s.
+[false-reasons.md](false-reasons.md) traces the false reasons that remained.
