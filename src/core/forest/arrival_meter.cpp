@@ -7,8 +7,9 @@ namespace viewcast {
 namespace {
 
 constexpr double kLossGain = 0.1;
-constexpr uint32_t kMaxCountedGap = 3;      // One outage, such as a failover upstream, is not steady loss.
-constexpr uint32_t kStartupFrameCount = 3;  // Cached frames at a join are older than the path makes them.
+constexpr uint32_t kMaxCountedGap = 3;             // One outage, such as a failover upstream, is not steady loss.
+constexpr uint32_t kStartupFrameCount = 3;         // Cached frames at a join are older than the path makes them.
+constexpr uint32_t kMinRestartDistance = 1 << 16;  // A restarted camera begins at a random frame number.
 constexpr Duration kRepairTimeout = 500ms;
 constexpr Duration kGapLifetime = 3s;
 constexpr size_t kMaxGapCount = 32;
@@ -24,7 +25,7 @@ void ArrivalMeter::record_frame(TimePoint now, const FrameInfo& info, bool is_ty
     loss_ratio_ = std::max(0.0, loss_ratio_ - kLossGain);  // It was counted as missing.
     return;
   }
-  if (delay_sample_count_ >= kStartupFrameCount) {
+  if (delay_sample_count_ >= kStartupFrameCount && info.frame_number - frame_number_ < kMinRestartDistance) {
     // After one lost frame of an inter-coded track, the parent withholds the rest up to a key frame.
     const uint32_t missing_count =
         std::min(info.frame_number - frame_number_ - 1, info.is_keyframe && is_typical ? kMaxCountedGap : 1);

@@ -90,17 +90,14 @@ std::optional<RefusalDetail> find_full_neighbor(const SiteState& site, const Tre
   return std::nullopt;
 }
 
-// For a min_delay above `limit`. Coarse time references make the measured delay uncertain, and only the remainder
-// proves that the path is too long.
+// For a min_delay above `limit`.
 TrackStatus describe_excess_delay(const SiteState& site, const TreeNode& node, Duration min_delay, Duration limit) {
-  const Duration margin = site.get_clock_margin(node.track.site);
   const Duration publish_delay = node.descriptor.publish_delay;
-  const Duration uncertainty = margin > kAsymmetryMargin ? margin : 0us;
-  const Duration path_delay = std::max(min_delay - publish_delay - uncertainty, 0us);
-  if (uncertainty > 0us && publish_delay + path_delay <= std::max(limit, uncertainty))
-    return {StreamState::kUnreachable, RefusalDetail::make_clock_error(node.track.site, margin)};
-  return {StreamState::kUnreachable,
-          RefusalDetail::make_excess_delay(node.track.site, site.config.site, publish_delay, path_delay, limit)};
+  return {StreamState::kUnreachable, explain_excess_delay(node.track.site, site.config.site,
+                                                          {.publish_delay = publish_delay,
+                                                           .route_delay = min_delay - publish_delay,
+                                                           .clock_margin = site.get_clock_margin(node.track.site)},
+                                                          limit)};
 }
 
 // The refusal if frames that `parent` has at parent_position would be late only for their transfer time on its hop.
@@ -174,6 +171,14 @@ std::optional<TrackStatus> find_tight_clock_margin(const SiteState& site, const 
 }
 
 }  // namespace
+
+RefusalDetail explain_excess_delay(SiteId source, SiteId receiver, const MeasuredDelay& delay, Duration limit) {
+  const Duration uncertainty = delay.clock_margin > kAsymmetryMargin ? delay.clock_margin : 0us;
+  const Duration path_delay = std::max(delay.route_delay - uncertainty, 0us);
+  if (uncertainty > 0us && delay.publish_delay + path_delay <= std::max(limit, uncertainty))
+    return RefusalDetail::make_clock_error(source, delay.clock_margin);
+  return RefusalDetail::make_excess_delay(source, receiver, delay.publish_delay, path_delay, limit);
+}
 
 std::optional<TrackStatus> find_path_fault(const SiteState& site, const TreeNode& node) {
   const std::optional min_delay = get_min_delay(site, node.track.site, node.descriptor);

@@ -5,6 +5,16 @@
 
 namespace viewcast {
 
+struct MeasuredDelay {
+  Duration publish_delay;
+  Duration route_delay;
+  Duration clock_margin;
+};
+
+// Why `delay` exceeds `limit`. Coarse time references make route_delay uncertain by clock_margin, and only the
+// remainder proves that the path is too long.
+RefusalDetail explain_excess_delay(SiteId source, SiteId receiver, const MeasuredDelay& delay, Duration limit);
+
 // The refusal that holds whatever capacity there is: the source is down, or no path from it is fast enough.
 std::optional<TrackStatus> find_path_fault(const SiteState& site, const TreeNode& node);
 

@@ -1,6 +1,7 @@
 #include "core/gateway/stream_status.h"
 
 #include "core/base/error.h"
+#include "core/forest/diagnosis.h"
 #include "core/forest/price_curve.h"
 
 namespace viewcast {
@@ -30,10 +31,11 @@ std::optional<TrackStatus> find_excess_delay(SiteId source, const SiteLayer& lay
   }
   // A recent increase is either a longer route or the queue of a full line, so it proves neither cause.
   const Duration proved_delay = layer.route_delay - layer.route_delay_increase;
-  return TrackStatus{StreamState::kUnreachable,
-                     publish_delay + proved_delay > deadline
-                         ? RefusalDetail::make_excess_delay(source, viewer.site, publish_delay, proved_delay, deadline)
-                         : RefusalDetail::make_no_frames(source, viewer.site, 0s)};
+  return TrackStatus{
+      StreamState::kUnreachable,
+      publish_delay + proved_delay > deadline
+          ? explain_excess_delay(source, viewer.site, {publish_delay, proved_delay, layer.clock_margin}, deadline)
+          : RefusalDetail::make_no_frames(source, viewer.site, 0s)};
 }
 
 // The refusal if the fastest route and the transfer of a key frame over the last hop exceed the viewer's deadline. The

@@ -324,6 +324,9 @@ void TimeService::update_deadline_margins() {
   for (const auto& [site, margin] : deadline_margins_) margins.push_back(margin);
   std::ranges::sort(margins);
   deadline_margin_ = margins.empty() ? kAsymmetryMargin : margins[margins.size() / 2];
+  // The neighbours' lack of references says nothing about a site without a session.
+  if (clock_.reference.is_trusted())
+    deadline_margin_ = std::min(deadline_margin_, std::max(2 * clock_.reference.error, kAsymmetryMargin));
   // It applies to the sites without a session. If a relay's packets prove their times, the error spans two links.
   for (const PeerClockBound& bound : mesh_.list_relayed_bounds())
     deadline_margin_ =

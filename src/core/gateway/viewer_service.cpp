@@ -334,12 +334,16 @@ void ViewerService::update_viewer(TimePoint now, PeerId peer, Viewer& viewer, co
   for (size_t index = 0; context_.forest && index < viewer.streams.size(); ++index) {
     const StreamId stream = viewer.streams[index];
     const std::optional<RefusalDetail> access_refusal = find_access_refusal(peer, stream);
-    const StreamStatus& status = view.streams.emplace_back(
+    StreamStatus& status = view.streams.emplace_back(
         access_refusal ? StreamStatus{.stream = stream, .state = StreamState::kOffline, .detail = *access_refusal}
                        : get_stream_status(now, stream, request, viewer.last_hop_limits[index], capacity,
                                            viewer.limit_causes[index]));
     if (status.detail.cause == RefusalCause::kSiteDown) site_down_times_[stream.site] = now;
     const auto previous = std::ranges::find(viewer.statuses, status.stream, &StreamStatus::stream);
+    // The Forest may not have seen this viewer's deadline yet. The next poll states the cause if it still holds.
+    if (previous == viewer.statuses.end() && status.detail.cause == RefusalCause::kPathTooLong &&
+        has_viewer_with_shorter_deadline(request))
+      status.detail = RefusalDetail::make_no_frames(stream.site, context_.site, 0s);
     const bool was_refused = previous != viewer.statuses.end() && is_refusal(previous->state);
     if (is_refusal(status.state) && !was_refused && index < request.ranking.size()) ++viewer.refusal_count;
   }
@@ -439,6 +443,13 @@ std::optional<RefusalDetail> ViewerService::find_access_refusal(PeerId peer, Str
 std::optional<Duration> ViewerService::get_shorter_deadline(const ViewRequest& request) const {
   if (request.deadline <= Duration() || request.deadline >= context_.config.deadline) return std::nullopt;
   return request.deadline;
+}
+
+bool ViewerService::has_viewer_with_shorter_deadline(const ViewRequest& request) const {
+  const Duration deadline = get_shorter_deadline(request).value_or(context_.config.deadline);
+  return std::ranges::any_of(std::views::values(viewers_), [&](const Viewer& other) {
+    return other.request && get_shorter_deadline(*other.request).value_or(deadline) < deadline;
+  });
 }
 
 std::vector<std::string> ViewerService::get_site_names(const std::vector<StreamStatus>& statuses) const {

@@ -59,6 +59,7 @@ class ViewerService {
       const std::map<PeerId, std::set<DataTrackId>>& data_tracks) const;
   // As for a viewer `peer` that accepts partial frames and has an ample last hop. The Forest must exist.
   [[nodiscard]] StreamStatus get_site_status(TimePoint now, PeerId peer, StreamId stream) const;
+  [[nodiscard]] bool has_viewer_with_shorter_deadline(const ViewRequest& request) const;
   [[nodiscard]] std::vector<std::string> get_site_names(const std::vector<StreamStatus>& statuses) const;
 
  private:

@@ -143,6 +143,11 @@ class StandingStatusCheck final : public ViewerObserver {
     }
   }
 
+  void on_view_sent(uint64_t /*view_id*/, const Ranking& ranking) override {
+    std::erase_if(rank_times_, [&](const auto& entry) { return std::ranges::count(ranking, entry.first) == 0; });
+    for (const StreamIndex stream : ranking) rank_times_.try_emplace(stream, state_.now);
+  }
+
   void on_status(StreamIndex stream, const history::StreamStatus& status,
                  const history::StreamStatus* /*previous*/) override {
     status_times_[stream] = state_.now;
@@ -170,9 +175,12 @@ class StandingStatusCheck final : public ViewerObserver {
     // A busy machine can cause what the scenario does not, so only a lasting detail counts.
     if (status_times_.at(stream) <= start_time)
       report_if_always("rank_order.detail", &StandingStatusCheck::is_detail_false);
+    // A stream that has left the ranking is not requested, so its silence counts only from its return.
+    const auto rank_time = rank_times_.find(stream);
+    const Duration status_time = rank_time == rank_times_.end() ? status_times_.at(stream)
+                                                                : std::max(status_times_.at(stream), rank_time->second);
     const std::string refutation =
-        oracle_ == nullptr ? ""
-                           : oracle_->find_refutation({state_.viewer, record, status, status_times_.at(stream), time});
+        oracle_ == nullptr ? "" : oracle_->find_refutation({state_.viewer, record, status, status_time, time});
     if (refutation.empty() || !reported_.insert(&status).second) return;
     add_violation(state_.report, {"rank_order.false_cause", state_.viewer.name, time,
                                   fmt::format(R"({} stands refused with the cause "{}" at "{}", but {})", record.name,
@@ -239,6 +247,7 @@ class StandingStatusCheck final : public ViewerObserver {
   const CauseOracle* oracle_;
   Duration next_sample_time_ = kReasonDelay;
   std::map<StreamIndex, Duration> status_times_;
+  std::map<StreamIndex, Duration> rank_times_;  // Of the streams of the latest view.
   std::set<const history::StreamStatus*> reported_;
 };
 
