@@ -208,7 +208,7 @@ void Playout::update_tick_period() {
     if (is_requested && buffer.get_period() * kPeriodTolerance < period && buffer.is_inter_coded())
       period = buffer.get_period();
   }
-  if (period != settings_.tick_period) pending_plan_.reset();
+  // A pending plan stays. Its own statuses may have changed the layer limits, and the next plan could change them back.
   settings_.tick_period = period;
 }
 
