@@ -10,3 +10,6 @@
   None of 1,949 workers then hung.
 - **Cost:** A fork waits for the library's current call of OpenSSL, for at most about 2 s.
 - **Test:** `new_client_hangs_in_forked_child`.
+- **A second cause:** The first fork of a process could still meet the initialization of the clock's static state, which a
+  search with many forks in one process cannot find. Fresh processes with six forks each hung after 25, 57 and 101 runs. A fork
+  handler now takes the clock's lock, which also waits for that initialization.

@@ -1,5 +1,9 @@
 #include "platform/runtime/process_clock.h"
 
+#ifndef _WIN32
+#include <pthread.h>
+#endif
+
 #include <atomic>
 #include <cmath>
 #include <ctime>
@@ -39,6 +43,13 @@ ClockState& get_state() {
   } storage;
   return storage.state;
 }
+
+#ifndef _WIN32
+// A child must not inherit history_mutex, or the lock of the state's initialization, from another thread.
+[[maybe_unused]] const bool kHasForkHandlers =
+    pthread_atfork([] { get_state().history_mutex.lock(); }, [] { get_state().history_mutex.unlock(); },
+                   [] { get_state().history_mutex.unlock(); }) == 0;
+#endif
 
 Duration read_clock(clockid_t clock) {
   timespec time{};
