@@ -44,9 +44,12 @@ void TrackService::update_subscriptions(ViewerSession& session) {
       if (session.is_permitted(track.site)) tracks.insert(track);
     }
     for (const DataTrackId& pattern : session.data_request->patterns) {
-      if (session.is_permitted(pattern.site)) patterns.insert(pattern);
-      if (pattern.site != SiteId::kNone) continue;
-      for (const SiteId site : session.config.permitted_sites) patterns.insert({site, pattern.name});
+      if (session.config.permitted_sites.empty()) patterns.insert(pattern);
+      for (const SiteId site : session.config.permitted_sites) {
+        // SiteId::kNone is no site in permitted_sites, but every site in a pattern.
+        if (site != SiteId::kNone && (pattern.site == site || pattern.site == SiteId::kNone))
+          patterns.insert({site, pattern.name});
+      }
     }
   }
   for (const auto& [track, source] : context_.sources.data_tracks) {

@@ -167,6 +167,16 @@ TEST(LastHopPrivacy, ASessionGetsOnlyItsPermittedSites) {
   EXPECT_EQ(show.demand.data_tracks.size(), 0);
 }
 
+TEST(LastHopPrivacy, AWildcardMatchesNoTrackForASessionWithoutAnyPermittedSite) {
+  Show show({.audio_track_count = 1});
+  // An edge gives this value to a native viewer whose credential has expired.
+  const ShowViewer& viewer = show.add_viewer({}, kPartialFrames, {.permitted_sites = {SiteId::kNone}});
+  show.run_for(2s);
+  EXPECT_LT(viewer.counts.received_size, 2000);
+  EXPECT_EQ(show.demand.data_tracks.size(), 0);
+  EXPECT_EQ(show.demand.data_patterns.size(), 0);
+}
+
 TEST(LastHopPrivacy, APrivateAddressIsInsideOnlyWithTheRoundTripOfALanAndNoGuestsLink) {
   ShowOptions options{.cameras = {{.is_private = true}}};
   Show show(options);
