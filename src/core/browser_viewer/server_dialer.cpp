@@ -125,9 +125,8 @@ void ServerDialer::record_refusal(PeerId socket, const StreamHello& hello) {
 
 void ServerDialer::delay_retry(TimePoint now, Server& server) {
   server.retry_delay = std::clamp(2 * server.retry_delay, kMinRetryDelay, kMaxRetryDelay);
-  // An edge's viewers fail together, and must not return together.
-  server.retry_time =
-      now + from_seconds(to_seconds(server.retry_delay) * (has_edges_ ? random_.draw_uniform(0.5, 1.5) : 1));
+  // A server's viewers fail together, and must not return together.
+  server.retry_time = now + from_seconds(to_seconds(server.retry_delay) * random_.draw_uniform(0.5, 1.5));
 }
 
 void ServerDialer::record_failure(TimePoint now, PeerId socket, std::string error) {
@@ -189,10 +188,13 @@ TimePoint ServerDialer::expire_connections(TimePoint now) {
 
 TimePoint ServerDialer::dial_gateways(TimePoint now, bool has_active_gateway) {
   if (has_active_gateway) active_time_ = now;
+  // An application that names several URLs has named the gateways themselves.
+  const bool has_one_unlisted_url = std::ranges::count(servers_, false, &Server::is_listed) == 1;
   TimePoint next_time = kNever;
   for (size_t server = 0; server < servers_.size(); ++server) {
     const size_t count = count_connections(server);
-    const bool may_hide_active_gateway = count == 1 && now > active_time_ + kMaxStandbyTime &&
+    const bool may_hide_active_gateway = count == 1 && !servers_[server].is_listed && has_one_unlisted_url &&
+                                         now > active_time_ + kMaxStandbyTime &&
                                          std::ranges::find(connections_, server, &Connection::server)->has_hello();
     if (count > 0 && !may_hide_active_gateway) continue;
     if (now >= servers_[server].retry_time) {

@@ -1,7 +1,7 @@
 // Decides which of a space's URLs a browser is connected to. The first hello tells which of two rules applies.
 //
 // With gateways, it keeps a connection to each one, so that a standby already has the view when it takes over. One URL
-// may be a load balancer's. So while only standbys answer, it also opens a second connection to their URLs.
+// may be a load balancer's. So while only standbys answer, it also opens a second connection to such a URL.
 //
 // With edges, it keeps one connection. When that closes, is silent or is asked to move, it dials random other edges
 // until one accepts, and only then closes the old one. Soon after it has joined, it dials other edges on trial, and

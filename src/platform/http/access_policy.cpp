@@ -30,6 +30,9 @@ std::optional<HttpResponse> AccessPolicy::check_request(TimePoint now, const Htt
   if (!rejection && is_public_path && request.token.empty()) return std::nullopt;
   // Clients without the token cannot use up the operator's requests, nor can polling use up its commands.
   const bool has_token = !rejection && (config_.token.empty() || (!is_public_path && request.token == config_.token));
+  // The limit of sessions bounds these. A refusal would only bring another TLS handshake, which costs far more.
+  const bool is_viewer = !config_.guest_path.empty() && request.path == config_.guest_path;
+  if (is_viewer && has_token && !config_.token.empty()) return std::nullopt;
   if (client_buckets_.size() >= kMaxTrackedClientCount) client_buckets_.clear();
   const std::tuple key(request.client_address.ip, has_token, has_token && request.is_put);
   if (!client_buckets_.try_emplace(key, kMaxRequestsPerSecond).first->second.take_token(now)) {

@@ -40,7 +40,8 @@ struct AccessConfig {
 
 class AccessPolicy {
  public:
-  static constexpr double kMaxRequestsPerSecond = 100;  // For each client address. Public files are exempt.
+  // For each client address. Public files are exempt, and so is guest_path with the token.
+  static constexpr double kMaxRequestsPerSecond = 100;
   static constexpr size_t kMaxTrackedClientCount = 4096;
 
   explicit AccessPolicy(AccessConfig config);
