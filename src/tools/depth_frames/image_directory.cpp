@@ -21,31 +21,62 @@ constexpr size_t kMaxIntrinsicsFileSize = 1 << 20;
 using NumberedFiles = std::map<double, fs::path>;
 
 struct Listing {
-  NumberedFiles depth_files;
-  NumberedFiles color_files;
+  std::vector<fs::path> depth_paths;
+  std::vector<fs::path> color_paths;
   std::vector<fs::path> intrinsics_files;
   bool has_tum_index = false;
 };
 
-// Each kind of image comes from one series of files, so that two cameras or two takes are never interleaved.
-void add_numbered_file(NumberedFiles& files, const fs::path& path) {
-  static const std::regex kLastNumber(R"((\d{1,20}(\.\d{1,20})?)\D*$)");
+std::string convert_to_lowercase(std::string text) {
+  std::ranges::transform(text, text.begin(), [](unsigned char letter) { return std::tolower(letter); });
+  return text;
+}
+
+std::vector<double> parse_name_numbers(const fs::path& path) {
+  static const std::regex kNumber(R"(\d{1,20}(\.\d{1,20})?)");
   const std::string stem = path.stem().string();
-  std::smatch match;
-  const double number = std::regex_search(stem, match, kLastNumber) ? std::stod(match[1]) : 0;
-  const fs::path other = files.contains(number) ? files[number] : files.empty() ? path : files.begin()->second;
-  if (!files.emplace(number, path).second || other.parent_path() != path.parent_path()) {
-    throw InputError(fmt::format("{} and {} belong to different series; a directory holds one take of one camera",
-                                 std::min(other, path).string(), std::max(other, path).string()));
+  std::vector<double> numbers;
+  for (std::sregex_iterator match(stem.begin(), stem.end(), kNumber); match != std::sregex_iterator(); ++match)
+    numbers.push_back(std::stod(match->str()));
+  return numbers;
+}
+
+// The key is the last number that varies between the names, so the 16 in 0007_depth16.png is skipped. All paths must
+// be of one series, so that two cameras or two takes are never interleaved.
+NumberedFiles number_files(const std::vector<fs::path>& paths) {
+  std::vector<std::pair<std::vector<double>, fs::path>> entries;
+  entries.reserve(paths.size());
+  for (const fs::path& path : paths) entries.emplace_back(parse_name_numbers(path), path);
+  const auto has_constant_suffix = [&](const auto& entry) {
+    return entry.first.size() > 1 && entry.first.back() == entries[0].first.back();
+  };
+  while (entries.size() > 1 && std::ranges::all_of(entries, has_constant_suffix)) {
+    for (auto& [numbers, path] : entries) numbers.pop_back();
   }
+  std::ranges::sort(entries);
+  NumberedFiles files;
+  for (const auto& [numbers, path] : entries) {
+    const double number = numbers.empty() ? 0 : numbers.back();
+    if (!files.empty()) {
+      const auto& [previous_number, previous_path] = *files.rbegin();
+      if (number <= previous_number || previous_path.parent_path() != path.parent_path()) {
+        throw InputError(
+            fmt::format("{} and {} belong to different series; a directory holds one take of one camera, and the "
+                        "last number that varies between its file names must rise",
+                        previous_path.string(), path.string()));
+      }
+    }
+    files.emplace(number, path);
+  }
+  return files;
 }
 
 void add_file(const fs::path& directory, const fs::path& path, Listing& listing) {
   static const std::regex kIntrinsics(R"((intrinsic|cam_k|camera_param)[^/]*\.(json|txt)$)");
   static const std::regex kImage(R"(\.(png|jpe?g|bmp|ppm|pgm|tiff?|exr|npy)$)");
-  static const std::regex kIgnored(R"((^|/)\.|(^|[^a-z])(masks?|labels?|ir|infrared|conf(idence)?|poses?|vis)[^a-z])");
-  std::string name = path.lexically_relative(directory).string();
-  std::ranges::transform(name, name.begin(), [](unsigned char letter) { return std::tolower(letter); });
+  static const std::regex kIgnored(
+      R"((^|/)\.|(^|[^a-z])(masks?|labels?|ir|infrared|conf(idence)?|poses?|vis|colormap)[^a-z])");
+  const std::string name = convert_to_lowercase(path.lexically_relative(directory).string());
   listing.has_tum_index |= name == "depth.txt";
   if (std::regex_search(name, kIgnored)) return;
   if (std::regex_search(name, kIntrinsics) && name.find("color") == std::string::npos)
@@ -56,7 +87,7 @@ void add_file(const fs::path& directory, const fs::path& path, Listing& listing)
   const size_t color_position = std::max({find_last("color"), find_last("colour"), find_last("rgb")});
   const bool is_depth = find_last("depth") != color_position ? find_last("depth") > color_position
                                                              : name.ends_with(".npy") || is_16_bit_image(path);
-  add_numbered_file(is_depth ? listing.depth_files : listing.color_files, path);
+  (is_depth ? listing.depth_paths : listing.color_paths).push_back(path);
 }
 
 Listing list_directory(const fs::path& directory) {
@@ -70,7 +101,7 @@ Listing list_directory(const fs::path& directory) {
       throw InputError(fmt::format("{}: expected at most {} files", directory.string(), ImageDirectory::kMaxFileCount));
     if (entry->is_regular_file()) add_file(directory, entry->path(), listing);
   }
-  if (listing.depth_files.empty()) {
+  if (listing.depth_paths.empty()) {
     throw InputError(
         fmt::format("{}: found no depth image; expected 16-bit PNG or NumPy files in the directory or in "
                     "one of its subdirectories",
@@ -99,11 +130,16 @@ double compute_median_step(const NumberedFiles& files) {
   return steps[steps.size() / 2];
 }
 
-// A text file holds a matrix of 3 by 3 or 4 by 4 numbers.
+// A text file holds a matrix of 3 by 3 or 4 by 4 numbers, as numpy.savetxt, MATLAB or a spreadsheet writes it.
 nlohmann::json load_intrinsics(const fs::path& path) {
   const std::string text = read_file(path, kMaxIntrinsicsFileSize);
-  if (path.extension() == ".json") return parse_json(text, path.string());
-  std::istringstream input(text);
+  if (convert_to_lowercase(path.extension()) == ".json") return parse_json(text, path.string());
+  reject_utf16(text, path.string());
+  std::string values;
+  std::istringstream lines(text.substr(text.starts_with("\xEF\xBB\xBF") ? 3 : 0));
+  for (std::string line; std::getline(lines, line);) values += line.substr(0, line.find('#')) + ' ';
+  std::ranges::replace(values, ',', ' ');
+  std::istringstream input(values);
   std::vector<double> numbers{std::istream_iterator<double>(input), {}};
   if (numbers.size() == 16) {
     numbers.resize(11);
@@ -135,17 +171,19 @@ std::vector<Sample> take_samples(Image<Sample> image, const Lens& lens, const fs
 
 ImageDirectory::ImageDirectory(const DirectoryOptions& options) {
   const Listing listing = list_directory(options.path);
-  const double step = compute_median_step(listing.depth_files);
-  for (const auto& [number, path] : listing.depth_files) {
+  const NumberedFiles depth_files = number_files(listing.depth_paths);
+  const NumberedFiles color_files = number_files(listing.color_paths);
+  const double step = compute_median_step(depth_files);
+  for (const auto& [number, path] : depth_files) {
     const std::optional<fs::path> color_path =
-        listing.color_files.empty() ? fs::path() : find_color_file(listing.color_files, number, step);
+        color_files.empty() ? fs::path() : find_color_file(color_files, number, step);
     if (color_path) pairs_.push_back({path, *color_path});
   }
-  unpaired_count_ = listing.depth_files.size() - pairs_.size();
+  unpaired_count_ = depth_files.size() - pairs_.size();
   if (pairs_.empty()) {
     throw InputError(fmt::format("{}: no depth image has the number of a colour image; the first are {} and {}",
-                                 options.path.string(), listing.depth_files.begin()->second.string(),
-                                 listing.color_files.begin()->second.string()));
+                                 options.path.string(), depth_files.begin()->second.string(),
+                                 color_files.begin()->second.string()));
   }
 
   JsonField::Document document{.file_name = select_intrinsics_file(options, listing).string()};

@@ -43,29 +43,47 @@ Image<Sample> decode_image(const std::filesystem::path& path, const std::string&
   return image;
 }
 
+template <typename Value>
+void convert_to_millimeters(const std::filesystem::path& path, std::string_view values, std::vector<uint16_t>& depths) {
+  constexpr Value kMaxMeters = 65;
+  bool has_near_depth = false;
+  bool has_far_depth = false;
+  for (size_t pixel = 0; pixel < depths.size(); ++pixel) {
+    Value meters = 0;
+    std::memcpy(&meters, &values[pixel * sizeof(Value)], sizeof(Value));
+    if (meters > 0 && meters < kMaxMeters) depths[pixel] = static_cast<uint16_t>(std::lround(meters * 1000));
+    has_near_depth |= depths[pixel] != 0;
+    has_far_depth |= std::isfinite(meters) && meters >= kMaxMeters;
+  }
+  if (has_far_depth && !has_near_depth) {
+    throw InputError(fmt::format(
+        "{}: every depth is at least {} m; a floating-point array holds metres, so save millimetres as uint16",
+        path.string(), kMaxMeters));
+  }
+}
+
 // Version 1 of the format, which numpy.save writes for such arrays: 10 bytes, a line of Python, and the values.
 Image<uint16_t> decode_numpy_array(const std::filesystem::path& path, const std::string& content) {
   static const std::regex kHeader(
-      R"(\{'descr': '<(u2|f4)', 'fortran_order': False, 'shape': \((\d{1,4}), (\d{1,4})(, 1)?\), \} *\n)");
+      R"(\{'descr': '<(u2|f4|f8)', 'fortran_order': False, 'shape': \((\d{1,4}), (\d{1,4})(, 1)?\), \} *\n)");
   constexpr size_t kPrefixSize = 10;
   const std::string header = content.substr(std::min(kPrefixSize, content.size()), 256);
   std::smatch match;
   if (!content.starts_with("\x93NUMPY\x01") ||
       !std::regex_search(header, match, kHeader, std::regex_constants::match_continuous))
-    throw InputError(fmt::format("{}: expected a two-dimensional NumPy array of uint16 or float32", path.string()));
+    throw InputError(
+        fmt::format("{}: expected a two-dimensional NumPy array of uint16, float32 or float64", path.string()));
   Image<uint16_t> image{
-      .width = std::stoi(match[3]), .height = std::stoi(match[2]), .is_in_millimeters = match[1] == "f4"};
+      .width = std::stoi(match[3]), .height = std::stoi(match[2]), .is_in_millimeters = match[1] != "u2"};
   const std::string_view values = std::string_view(content).substr(kPrefixSize + match.length());
   const size_t pixel_count = static_cast<size_t>(image.width) * image.height;
-  if (pixel_count == 0 || values.size() != pixel_count * (image.is_in_millimeters ? 4 : 2))
+  const size_t value_size = std::stoul(match.str(1).substr(1));
+  if (pixel_count == 0 || values.size() != pixel_count * value_size)
     throw InputError(fmt::format("{}: the size of the file does not match the array's shape", path.string()));
   image.samples.resize(pixel_count);
-  if (!image.is_in_millimeters) std::memcpy(image.samples.data(), values.data(), values.size());
-  for (size_t pixel = 0; image.is_in_millimeters && pixel < pixel_count; ++pixel) {
-    float meters = 0;
-    std::memcpy(&meters, &values[pixel * sizeof(float)], sizeof(float));
-    if (meters > 0 && meters < 65) image.samples[pixel] = static_cast<uint16_t>(std::lround(meters * 1000));
-  }
+  if (value_size == sizeof(uint16_t)) std::memcpy(image.samples.data(), values.data(), values.size());
+  if (value_size == sizeof(float)) convert_to_millimeters<float>(path, values, image.samples);
+  if (value_size == sizeof(double)) convert_to_millimeters<double>(path, values, image.samples);
   return image;
 }
 

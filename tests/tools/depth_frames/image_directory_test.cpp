@@ -56,11 +56,11 @@ class ImageDirectoryTest : public testing::Test {
 };
 
 TEST_F(ImageDirectoryTest, PairsAndOrdersTheUsualLayoutsByNumber) {
-  const std::pair<const char*, const char*> layouts[] = {{"depth/{}.png", "color/{}.ppm"},
-                                                         {"frame-{:06}.depth.png", "frame-{:06}.color.ppm"},
-                                                         {"Depth_{}.png", "RGB_{}.ppm"},
-                                                         {"rgbd/cam1_{}_depth.png", "rgbd/cam1_{}.ppm"},
-                                                         {"d/{}.png", "image/{}.ppm"}};
+  const std::pair<const char*, const char*> layouts[] = {
+      {"depth/{}.png", "color/{}.ppm"},  {"frame-{:06}.depth.png", "frame-{:06}.color.ppm"},
+      {"Depth_{}.png", "RGB_{}.ppm"},    {"rgbd/cam1_{}_depth.png", "rgbd/cam1_{}.ppm"},
+      {"{}_depth16.png", "{}_rgb8.ppm"}, {"depth_{}_cam1_640x480.png", "color_{}_cam1.ppm"},
+      {"d/{}.png", "image/{}.ppm"}};
   for (const auto& [depth_name, color_name] : layouts) {
     options_.path = directory_.get_path() / std::to_string(std::hash<std::string>()(depth_name));
     for (const int number : {9, 10, 11, 100}) {
@@ -70,6 +70,7 @@ TEST_F(ImageDirectoryTest, PairsAndOrdersTheUsualLayoutsByNumber) {
     }
     add_file("00009.mask.png", "");
     add_file("._9.png", "");
+    add_file("depth_colormap/9.png", "");
     add_file("intrinsics.json", kIntrinsics);
     EXPECT_THAT(list_frames(), ElementsAre(std::pair(9, 9), std::pair(11, 11), std::pair(100, 100))) << depth_name;
     EXPECT_EQ(ImageDirectory(options_).get_unpaired_count(), 1U);
@@ -89,11 +90,26 @@ TEST_F(ImageDirectoryTest, PairsTimestampsAndKnowsTheUnitOfATumRecording) {
   EXPECT_EQ(ImageDirectory(options_).load_frame(0).sensor.depth_unit_meters, 0.01F);
 }
 
+TEST_F(ImageDirectoryTest, RejectsNamesWhoseLastNumberWraps) {
+  add_file("intrinsics.json", kIntrinsics);
+  add_file("12-00-59.png", make_depth_png(1));
+  add_file("12-01-00.png", make_depth_png(2));
+  expect_error("the last number that varies between its file names must rise");
+}
+
+TEST_F(ImageDirectoryTest, RejectsTwoCamerasInOneDirectory) {
+  add_file("intrinsics.json", kIntrinsics);
+  for (const char* name : {"1_cam0.png", "1_cam1.png", "2_cam0.png", "2_cam1.png"}) add_file(name, make_depth_png(1));
+  expect_error("different series");
+}
+
 TEST_F(ImageDirectoryTest, ReadsTheUsualIntrinsicsFiles) {
   add_file("depth.png", make_depth_png(1));
   const std::pair<const char*, const char*> files[] = {
       {"camera_intrinsic.json", R"({"width": 2, "intrinsic_matrix": [500, 0, 0, 0, 501, 0, 0.5, 0.25, 1]})"},
       {"intrinsics.json", R"({"fx": 500, "fy": 501, "ppx": 0.5, "ppy": 0.25, "depth_scale": 0.001})"},
+      {"Intrinsics.JSON", kIntrinsics},
+      {"intrinsics.txt", "\xEF\xBB\xBF# K of camera 1\r\n500,0,0.5\r\n0,501,0.25\r\n0,0,1\r\n"},
       {"cam_K.txt", "500 0 0.5\n0 501 0.25\n0 0 1\n"},
       {"intrinsic/intrinsic_depth.txt", "5e2 0 0.5 0\n0 501 0.25 0\n0 0 1 0\n0 0 0 1"}};
   add_file("intrinsic/intrinsic_color.txt", "");
@@ -116,6 +132,10 @@ TEST_F(ImageDirectoryTest, ReadsNumpyArraysOfMillimetersAndOfMeters) {
   EXPECT_THAT(ImageDirectory(options_).load_frame(0).depths, ElementsAre(257, 0));
   add_file("0.npy", make_array("<f4", "\0\0\xc0\x3f\0\0\xc0\x7f"s));
   EXPECT_THAT(ImageDirectory(options_).load_frame(0).depths, ElementsAre(1500, 0));
+  add_file("0.npy", make_array("<f8", "\0\0\0\0\0\0\xf8\x3f\0\0\0\0\0\0\x59\x40"s));  // 1.5 and 100.
+  EXPECT_THAT(ImageDirectory(options_).load_frame(0).depths, ElementsAre(1500, 0));
+  add_file("0.npy", make_array("<f4", "\0\x80\xbb\x44\0\0\0\0"s));  // 1500 and 0.
+  expect_error("every depth is at least 65 m");
   add_file("0.npy", make_array("<f4", "1234"));
   expect_error("does not match the array's shape");
 }
