@@ -5,6 +5,7 @@
 #include <cmath>
 #include <map>
 #include <numbers>
+#include <utility>
 
 #include "daemon/config/gateway_file.h"
 #include "platform/files/sync_file.h"
@@ -117,13 +118,17 @@ bool write_point_clouds(RecordingReader& reader, const ExportOptions& options, u
   PlyWriter writer(options.output_directory, start_time_ns);
   rgbd::PayloadDecoder decoder;
   std::map<std::string, std::pair<size_t, std::string>> failures;  // Each stream's count, and its last error.
+  // A layout can lie between the frames of one instant. It applies from the next, so that a PLY file has one stage.
+  std::map<SiteId, SiteLayout> instant_sites;
+  std::optional<uint64_t> instant_time_ns;
   while (const auto frame = reader.read_frame()) {
     if (!is_selected(*frame, options, start_time_ns)) continue;
+    if (std::exchange(instant_time_ns, frame->instant_time_ns) != frame->instant_time_ns) instant_sites = sites;
     std::vector layers{frame->payload};
     for (const RecordedLayer& layer : frame->upper_layers) layers.push_back(layer.payload);
     viewcast_rgbd_point_cloud cloud{};
     try {
-      const SiteLayout& site = sites[parse_stream_name(frame->stream_name).value_or(StreamId{}).site];
+      const SiteLayout& site = instant_sites[parse_stream_name(frame->stream_name).value_or(StreamId{}).site];
       decoder.set_stage(site.stage, site.stage_yaw_radians);
       cloud = decoder.decode_layers(layers);
     } catch (const InputError& error) {

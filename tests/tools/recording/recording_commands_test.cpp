@@ -6,6 +6,7 @@
 #include <fstream>
 #include <future>
 #include <sstream>
+#include <viewcast/rgbd.hpp>
 
 #include "core/base/error.h"
 #include "platform/files/read_file.h"
@@ -122,6 +123,38 @@ TEST(ExportRecordingTest, KeepsTheLayoutOfASiteThatLeftAndFailsForADamagedChunk)
   options.output_directory = directory.get_path() / "damaged";
   EXPECT_FALSE(export_recording(options));
   EXPECT_TRUE(exists(options.output_directory / "nyc-cameras.toml"));
+}
+
+TEST(ExportRecordingTest, AStageThatMovesBetweenTheFramesOfAnInstantAppliesFromTheNextInstant) {
+  const std::vector<uint16_t> depths(64, 2000);
+  const std::vector<uint8_t> colors(3 * depths.size(), 100);
+  viewcast_rgbd_image image{};
+  image.width = image.height = 8;
+  image.depths = depths.data();
+  image.colors = colors.data();
+  image.depth_unit_meters = 0.001F;
+  rgbd::Encoder encoder;
+  const viewcast_rgbd_layers layers = encoder.encode_studio_image({{{0, 0, 0, 1}, {}}, {8, 8}, {4, 4}, {}}, image);
+  const ByteSpan payload(static_cast<const uint8_t*>(layers.payloads[0]), layers.payload_sizes[0]);
+
+  const TemporaryDirectory directory;
+  const ExportOptions options{.file = directory.get_path() / "take.mcap",
+                              .output_directory = directory.get_path() / "clouds"};
+  std::string content;
+  RecordingWriter writer([&](ByteSpan bytes) { content.append(bytes.begin(), bytes.end()); });
+  writer.write_layout(0, format_layout({.sites = {{.site_name = "lon"}}}));
+  for (uint64_t index = 0; index < 3; ++index) {
+    const uint64_t time_ns = index * 100'000'000;
+    writer.write_frame({"lon/0", time_ns, time_ns, 1, index, true, payload});
+    if (index == 1) writer.write_layout(time_ns, format_layout({.sites = {{.site_name = "lon", .stage = {5, 0, 0}}}}));
+    writer.write_frame({"lon/1", time_ns, time_ns, 1, index, true, payload});
+  }
+  writer.finish_file();
+  std::ofstream(options.file) << content;
+  ASSERT_TRUE(export_recording(options));
+  const auto read_cloud = [&](const char* name) { return read_file(options.output_directory / name, 1 << 20); };
+  EXPECT_EQ(read_cloud("000001.ply"), read_cloud("000000.ply"));
+  EXPECT_NE(read_cloud("000002.ply"), read_cloud("000000.ply"));
 }
 
 TEST(RecordingIndexTest, AReaderSkipsTheChunksThatNeitherDescribeTheFileNorOverlapItsRange) {
