@@ -227,10 +227,12 @@ TEST_P(AirSwitchTest, AfterAnOnALowerLayerWaitsBrieflyForTheKeyFrameOfAnUpperOne
 }
 
 TEST_P(AirSwitchTest, ALookaheadDelaysAnOnButNotARestartedCamera) {
+  ScriptedPeer& local_viewer = connect_viewer(*gateways_[0], 0);
   confirm_command(0, true);
   cameras_[0]->publisher.set_lookahead(3'000'000);
   confirm_command(0, false);
   EXPECT_EQ(publish_frames(44)[0], 0);
+  EXPECT_GT(local_viewer.frame_counts[make_stream(0, 0)], 0);
   EXPECT_GT(publish_frames(3)[0], 0);
   run_for(3s);
   restart_camera(0);

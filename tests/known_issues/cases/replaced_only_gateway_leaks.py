@@ -30,10 +30,11 @@ def check_leak():
     Path("a-2.toml").write_text(text.replace(".1.1:", ".1.3:").replace('"a-0', '"a-2').replace(":8010", ":8012"))
     start_process([VIEWCAST, "gateway", "a-2.toml"], "a-2.log")
     time.sleep(8)
-    exit_code = run_viewcast("air", "off", "http://127.0.0.1:8012", check=False).returncode
+    result = run_viewcast("air", "off", "http://127.0.0.1:8012", check=False)
     time.sleep(6)
     frame_count = log.count_frames("a/0", 5)
-    return exit_code != 0 or frame_count == 0, "a failed command, or no frame", f"{exit_code} and {frame_count} frames"
+    is_correct = frame_count == 0 if result.returncode == 0 else "no camera or track" in result.stdout + result.stderr
+    return is_correct, "a failure for lack of a source, or no frame", f"{result.returncode} and {frame_count} frames"
 
 
 run_case(check_leak)

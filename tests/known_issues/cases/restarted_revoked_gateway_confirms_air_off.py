@@ -1,7 +1,7 @@
 """Site a's only gateway has no `[[peers]]`, so only site b dials. It is revoked through b (control: it is not). Then b
 stops, and a's gateway restarts.
 
-Expected: `air off` at that gateway fails, or it holds when a replacement starts with an empty disk.
+Expected: `air off` at that gateway reaches the camera, so it holds when a replacement starts with an empty disk.
 """
 
 import shutil
@@ -38,7 +38,7 @@ def check_confirmation():
     wait_for_precondition(lambda: log.count_frames("a/0", 1) or log.statuses["a/0"] == "offline/off_air", "a link")
     time.sleep(5)
     frame_count = log.count_frames("a/0", 6)
-    return exit_code != 0 or frame_count == 0, "a failed command, or no frame", f"{exit_code} and {frame_count} frames"
+    return frame_count == 0, "no frame", f"{frame_count} frames after exit code {exit_code}"
 
 
 run_case(check_confirmation)
