@@ -17,13 +17,27 @@ and four of CI's 500 seeds failed. Each class below has a schedule in `tests/lab
 | 282 | A stream that the viewer could not show beside its top rank displaced another viewer's top rank | Such a stream bids like the last rank |
 | 324 | The previous view's instants made the new view's first key frame unprovable | The previous view pauses while that key frame is awaited |
 | 120, 65 | Only the direct session proved a clock, with 55 ms of error where a relay gave 30 ms | A gateway asks a relay for its bound if the route leads through it, or the direct round trip has doubled |
+| 63000172 | A viewer's own deadline was compared with a delay that coarse references had overstated | It subtracts the clock margin, as the Forest does |
+| 63000348, 63001254 | A new viewer got the `path_too_long` of another viewer's shorter deadline | It is `no_frames` until the Forest has seen the new deadline |
+| 63002561 | A restarted camera's random frame number counted as loss, which a busy uplink then explained | A jump of 65,536 frames is no loss |
+| 63008274 | A sourceless neighbour set the clock margin of a distant site that had a reference, which stayed refused | The own reference limits that margin |
+| 63002983 | A plan's status changed a layer limit and so the tick period, which discarded the plan. The next plan changed it back, and the viewer's polls never ended | A pending plan survives a change of the tick period |
 
-In four classes the statement was true and the checker was wrong: a faster camera is between captures in a slower one's
-instant (52007359), one-way route changes widen a reference (52005415), a site that is down observes nothing (60003719), and a
-second publisher ends a camera's outage (62000804).
+In five classes the statement was true and the checker was wrong: a faster camera is between captures in a slower one's
+instant (52007359), one-way route changes widen a reference (52005415), a site that is down observes nothing (60003719), a
+second publisher ends a camera's outage (62000804), and an unranked stream's silence is no fault (63009755).
+
+## Measurements
+
+| First of 10,000 seeds | Fixes | Safety | False reasons | Liveness |
+| --- | --- | --- | --- | --- |
+| 52000000 | None, and a weaker oracle | 1 | 22 | 23 |
+| 63000000 | The table's first ten rows | 1 | 8 | 26 |
+| 64000000 | All but the last row | 0 | 4 | 28 |
 
 ## What failed
 
+- Stating a full link for a failed grant in a small space did not repair 63000170, whose sender still estimated 24 Mbps.
 - Evicting the frame store more often did not bound the queue, because the send queue held the frames.
 - Dropping a transfer only from its path's current queue crashed when a viewer had moved between the LAN and the uplink.
 - Asking only the route's relay for a bound missed a detour in the opposite direction (seed 65). Asking every nearer site
@@ -34,6 +48,12 @@ second publisher ends a camera's outage (62000804).
 
 - A relay whose uplink is too thin for its control traffic answers no request, so its sites state `no_frames` instead of
   `uplink_full` (stored schedule 157).
-- Without a time source, an offset that was acquired through a standing queue can overstate `path_too_long` (770771).
+- Without a precise reference, `path_too_long` can be overstated (770771, 64003077). The margin that is subtracted is
+  probably that of the wrong side of the proved interval.
+- A capacity estimate can lag behind the line by more than 5 s (63000170, 63001139).
+- A gateway that is paused while another site restarts can need 4 s to reconnect, and states `site_down` meanwhile (64000106).
+- 64003934 and 64004409 are not traced.
+- In 6 of 120 runs of `ShortQueueTrackTest` (seeds 1 to 60), the uplink drops over 1,000 packets instead of at most 90. That
+  happens with references (2) and without (4), so its cause is not the clocks.
 - With `sync_scope = site` and an error above 33 ms, an inter-coded lower rank that has dropped out cannot enter again. That
   was four of ten traced failures of `liveness.quality`.
