@@ -47,12 +47,12 @@ rates, and seeds 1 to 3. Two runs of one seed that differ in any packet differ b
 
 A low bid alone was not enough. The audience's copies also took a place in the search for trees, counted as load on the origin's
 downlink, and fell back to the auction when refused. The chosen design removes all three, and keeps upper layers for the audience.
-[docs/edges.md](../docs/edges.md#measured-cost) has its figures. The studios can gain, because the relay that feeds the audience
+[docs/edges.md](../docs/edges.md#measured-cost) has its figures. In some runs the studios gain. The likely reason, which is not verified, is that the relay
 already holds tracks that it can also forward to them.
 
 Two more failures:
 
-- With a studio as the origin and 15 Mbps streams, the origin requested layers that its own uplink could not pass on, and the studios lost 1.0 point for
-  nothing. It now requests only admitted layers.
+- With a studio as the origin and 15 Mbps streams, the origin requested layers that its own uplink could not pass on, and the studios lost 1.0 point while
+  the audience got almost nothing. It now requests only admitted layers. The loss is 0.8 with 1,000 spectators, which is within the noise of the first figure.
 - At full rates the audience's coverage was 0.85. An edge took its spectators for viewers behind one shared line, and limited them together.
   `SharedHopLimiter` is off on edges, and the coverage is 0.995.
