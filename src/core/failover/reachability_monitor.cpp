@@ -228,10 +228,14 @@ Reachability ReachabilityMonitor::measure_clients(TimePoint now) {
   Reachability reachability;
   size_t pinged_viewer_count = 0;
   uint32_t unpinged_viewer_count = 0;
+  bool has_recent_acknowledgement = false;
   for (auto& [peer, client] : clients_) {
     if (client.is_guest || (is_comparing_ && now < client.connect_time + kMaxConnectionSkew)) continue;
     if (!client.is_camera && has_large_audience() && pinged_viewer_count == kPingedViewerCount) {
-      if (now < context_.transport.get_acknowledged_send_time(peer) + kUnpingedViewerTimeout) ++unpinged_viewer_count;
+      const TimePoint send_time = context_.transport.get_acknowledged_send_time(peer);
+      client.evidence.record_acknowledgement(now, send_time);
+      has_recent_acknowledgement |= !is_comparing_ && now < client.evidence.acknowledgement_time + kClientTimeout;
+      if (now < send_time + kUnpingedViewerTimeout) ++unpinged_viewer_count;
       continue;
     }
     const bool is_reached = check_client(now, peer, client);
@@ -239,7 +243,7 @@ Reachability ReachabilityMonitor::measure_clients(TimePoint now) {
     // A viewer that has left gives its part to the next one.
     if (!client.is_camera && (is_reached || is_client_heard(now, peer))) ++pinged_viewer_count;
   }
-  if (reachability.viewer_count > 0) reachability.viewer_count += unpinged_viewer_count;
+  if (reachability.viewer_count > 0 || has_recent_acknowledgement) reachability.viewer_count += unpinged_viewer_count;
   return reachability;
 }
 
