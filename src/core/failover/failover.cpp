@@ -22,6 +22,8 @@ constexpr double kStandbyHandshakeShare = 0.15;
 constexpr BitRate kMinStandbyHandshakeRate = BitRate::from_mbps(1);
 // Handshakes do not pass the pacer. A session that opens behind their standing queue takes half of it for clock offset.
 constexpr double kActiveHandshakeShare = 0.4;
+// About 130 handshakes a second.
+constexpr BitRate kOverloadedHandshakeRate = BitRate::from_mbps(1);
 
 }  // namespace
 
@@ -118,13 +120,18 @@ void Failover::apply_config(TimePoint now) {
   update_handshake_limit();
 }
 
+void Failover::set_overloaded(bool is_overloaded) {
+  if (std::exchange(is_overloaded_, is_overloaded) != is_overloaded) update_handshake_limit();
+}
+
 void Failover::update_handshake_limit() {
   const BitRate uplink_capacity = context_.config.uplink_capacity;
   const BitRate active_rate = uplink_capacity * kActiveHandshakeShare;
   const BitRate standby_rate =
       std::clamp(kMinStandbyHandshakeRate, uplink_capacity * kStandbyHandshakeShare, active_rate / 2);
+  const BitRate rate = announced_state_.role.is_active ? active_rate : standby_rate;
   context_.transport.set_handshake_limit(
-      HandshakeLimit{.rate = announced_state_.role.is_active ? active_rate : standby_rate,
+      HandshakeLimit{.rate = is_overloaded_ ? std::min(rate, kOverloadedHandshakeRate) : rate,
                      .exempt_addresses = context_.config.site_gateways});
 }
 

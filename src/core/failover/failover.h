@@ -26,6 +26,8 @@ class Failover {
   void receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes);
   // Call it when the configuration has changed.
   void apply_config(TimePoint now);
+  // An overloaded gateway starts fewer handshakes, which would take the CPU time of the viewers that it serves.
+  void set_overloaded(bool is_overloaded);
   void request_stop(TimePoint now);
   // The Forest changed in a way that a successor must know.
   void mark_forest_changed() { is_forest_changed_ = true; }
@@ -89,6 +91,7 @@ class Failover {
 
   std::optional<TimePoint> stop_request_time_;
   TimePoint drain_end_time_ = kNever;
+  bool is_overloaded_ = false;
   bool has_handed_over_ = false;
   bool is_site_leaving_ = false;
 };

@@ -80,6 +80,7 @@ class ReachabilityMonitor {
     [[nodiscard]] bool is_counted_viewer() const { return !is_camera && !is_guest; }
   };
 
+  void measure_poll_delay(TimePoint now);
   void compare_reachability(TimePoint now, const std::optional<Reachability>& active_reachability);
   [[nodiscard]] Reachability estimate_upper_bound(TimePoint now) const;
   bool check_missing_clients(TimePoint now, const std::optional<Reachability>& active_reachability);
@@ -101,6 +102,9 @@ class ReachabilityMonitor {
   const NeighborTable& neighbors_;
   MissingSiteMonitor missing_sites_;
   IntervalTimer poll_timer_;
+  // What the timeouts grow by while a large audience makes the polls late, since a ping and its reply are late too.
+  Duration busy_allowance_{};
+  TimePoint poll_time_ = kNever;
   IntervalTimer site_timer_;
   IntervalTimer nearest_search_timer_;
   IntervalTimer nearest_ping_timer_;

@@ -27,6 +27,7 @@ void CpuAdmission::record_load(double busy_share, Duration batch_wait) {
   // The CpuBudget neither lowers nor raises its rate at this load.
   constexpr double kNeutralLoad = 0.95;
   busy_sample_count_ = busy_share > kNeutralLoad ? busy_sample_count_ + 1 : 0;
+  is_batch_wait_long_ = busy_sample_count_ > 0 && batch_wait > kMaxBatchWait / 2;
   const bool may_shed = batch_wait > kMaxBatchWait || busy_sample_count_ > kMaxBusySampleCount;
   budget_.record_load(may_shed ? busy_share : std::min(busy_share, kNeutralLoad), admitted_rate_, requested_rate_);
   // The rate of a loop with much idle time grows by one or two more steps.

@@ -44,6 +44,8 @@ class CpuAdmission {
 
   // Takes effect with the next update_cutoff. batch_wait is Transport::take_max_batch_wait.
   void record_load(double busy_share, Duration batch_wait);
+  // Whether claims are refused, or soon will be.
+  [[nodiscard]] bool is_overloaded() const { return cutoff_ || is_batch_wait_long_; }
   void add_claims(const CpuViewer& viewer);
   // Sets the cutoff for the claims that were added since the previous call.
   void update_cutoff();
@@ -61,6 +63,7 @@ class CpuAdmission {
   CpuBudget budget_;
   std::vector<std::pair<Key, BitRate>> claims_;  // Only while the budget is limited.
   size_t busy_sample_count_ = 0;
+  bool is_batch_wait_long_ = false;
   BitRate added_rate_;
   BitRate requested_rate_;
   BitRate admitted_rate_;

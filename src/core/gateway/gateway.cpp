@@ -336,7 +336,9 @@ void Gateway::record_reference_reading(const ReferenceReading& reading) {
 }
 
 void Gateway::record_cpu_load(double busy_share) {
-  implementation_->parts_.viewers.record_cpu_load(busy_share);
+  GatewayParts& parts = implementation_->parts_;
+  parts.viewers.record_cpu_load(busy_share);
+  parts.failover.set_overloaded(parts.viewers.is_overloaded());
 }
 
 void Gateway::request_stop(TimePoint now) {

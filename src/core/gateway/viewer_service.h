@@ -36,6 +36,9 @@ class ViewerService {
   void reset_service(TimePoint now);
   void mark_viewers_changed();
   void record_cpu_load(double busy_share);
+  [[nodiscard]] bool is_overloaded() const {
+    return context_.is_serving() && has_large_audience() && cpu_admission_.is_overloaded();
+  }
   void mark_stream_changed(StreamId stream) { changed_streams_.insert(stream); }
 
   // Replaces the demand of the gateway's browsers.
