@@ -17,6 +17,8 @@ constexpr Duration kPollInterval = 50ms;
 constexpr Duration kLargeAudiencePollInterval = 200ms;
 // The shortest interval between two updates of a large audience's demand.
 constexpr Duration kNewStreamDemandInterval = 20ms;
+// The shortest interval at which a large audience is told of changed streams.
+constexpr Duration kStreamChangeInterval = 100ms;
 constexpr size_t kMaxTurnStatusCount = 128;
 // A silent viewer gets no frames and has no demand. Its session, and with it its view, stays for longer.
 constexpr Duration kPauseTimeout = 3s;
@@ -38,7 +40,8 @@ ViewerService::ViewerService(GatewayContext& context, const SiteDirectory& direc
       monitor_(monitor),
       forwarder_(forwarder),
       cpu_admission_(context.frame_period),
-      poll_timer_(kPollInterval) {}
+      poll_timer_(kPollInterval),
+      stream_change_timer_(kStreamChangeInterval) {}
 
 void ViewerService::add_viewer(PeerId peer) {
   viewers_[peer].arrival_index = next_arrival_index_++;
@@ -146,8 +149,7 @@ void ViewerService::publish_demand(TimePoint now) {
     if (!viewer.request || viewer.is_paused) continue;
     demanded_streams_.insert(viewer.streams.begin(), viewer.streams.end());
     // A viewer that has no CPU time for its top rank must not cost the Forest any.
-    if (!viewer.streams.empty() && viewer.limit_causes[0] == LimitCause::kCpu && viewer.last_hop_limits[0] == 0)
-      continue;
+    if (viewer.is_refused()) continue;
     ViewDemand& view = views.emplace_back(make_view_demand(*viewer.request, viewer.last_hop_limits));
     view.viewer = peer;
     for (StreamDemand& demand : view.streams) {
@@ -228,6 +230,15 @@ CpuViewer ViewerService::make_cpu_viewer(PeerId peer, const Viewer& viewer, cons
   return {viewer_class, viewer.arrival_index, request.accepts_partial_frames, streams};
 }
 
+// No event reports that frames have become too late for this viewer alone, that a site is reachable again, or that the
+// last hop has become too slow for key frames, or fast enough.
+bool ViewerService::may_status_be_stale(PeerId peer, const Viewer& viewer, const ViewRequest& request) const {
+  const auto was_site_down = [this](StreamId stream) { return site_down_times_.contains(stream.site); };
+  return get_shorter_deadline(request) || std::ranges::any_of(viewer.streams, was_site_down) ||
+         std::ranges::count(viewer.statuses, StreamState::kUnreachable, &StreamStatus::state) > 0 ||
+         !is_near_rate(context_.transport.get_path_status(peer).capacity, viewer.last_hop_capacity);
+}
+
 void ViewerService::poll_viewer(TimePoint now, PeerId peer, Viewer& viewer, ViewRequest& request) {
   if (!request.expected.empty() && now - viewer.request_time > kExpectedWeightLifetime) {
     request.expected.clear();  // The application may have stopped giving poses in mid-motion.
@@ -239,14 +250,7 @@ void ViewerService::poll_viewer(TimePoint now, PeerId peer, Viewer& viewer, View
       [this](SiteId site) { return site == context_.site ? 0us : context_.forest->get_clock_margin(site); });
   if (hidden_streams != viewer.hidden_streams) mark_demand_changed();
   viewer.hidden_streams = std::move(hidden_streams);
-  // No event tells that frames have become too late for this viewer alone, or that a site is heard again.
-  const auto was_site_down = [this](StreamId stream) { return site_down_times_.contains(stream.site); };
-  if (get_shorter_deadline(request) || std::ranges::any_of(viewer.streams, was_site_down) ||
-      std::ranges::count(viewer.statuses, StreamState::kUnreachable, &StreamStatus::state) > 0)
-    changed_viewers_.insert(peer);
-  // Nor does any tell that the last hop has become too slow for key frames, or fast enough.
-  if (!is_near_rate(context_.transport.get_path_status(peer).capacity, viewer.last_hop_capacity))
-    changed_viewers_.insert(peer);
+  if (!viewer.is_told_cpu_full() && may_status_be_stale(peer, viewer, request)) changed_viewers_.insert(peer);
   const bool is_paused = now > context_.transport.get_last_receive_time(peer) + kPauseTimeout;
   if (std::exchange(viewer.is_paused, is_paused) == is_paused) return;
   changed_viewers_.insert(peer);
@@ -280,6 +284,7 @@ void ViewerService::admit_streams(PeerId peer, Viewer& viewer, const ViewRequest
     cpu_limits[index] = cpu_admission_.get_layer_limit(cpu_viewer, index);
     streams[index].available_layer_count = std::min(streams[index].available_layer_count, cpu_limits[index]);
   }
+  if (viewer.is_refused() && cpu_limits == viewer.last_hop_limits) return;
   const PathStatus path = context_.transport.get_path_status(peer);
   const bool uses_uplink = outside_budget_ && !viewer.is_paused && context_.access->is_outside(peer);
   const BitRate capacity = path.capacity / path.wire_overhead;
@@ -311,10 +316,10 @@ void ViewerService::admit_streams(PeerId peer, Viewer& viewer, const ViewRequest
 }
 
 TimePoint ViewerService::update_viewers(TimePoint now) {
-  if (!changed_streams_.empty()) {
+  if (!changed_streams_.empty() && (!has_large_audience() || stream_change_timer_.poll_expiry(now))) {
     const auto is_changed = [this](StreamId stream) { return changed_streams_.contains(stream); };
     for (const auto& [peer, viewer] : viewers_) {
-      if (std::ranges::any_of(viewer.streams, is_changed)) changed_viewers_.insert(peer);
+      if (!viewer.is_told_cpu_full() && std::ranges::any_of(viewer.streams, is_changed)) changed_viewers_.insert(peer);
     }
     changed_streams_.clear();
   }
@@ -348,7 +353,7 @@ void ViewerService::update_viewer(TimePoint now, PeerId peer, Viewer& viewer, co
     if (is_refusal(status.state) && !was_refused && index < request.ranking.size()) ++viewer.refusal_count;
   }
   view.site_names = get_site_names(view.streams);
-  context_.send_state(now, peer, Topic::kViewStatus, view);
+  context_.send_state(now, peer, Topic::kViewStatus, view, /*is_urgent=*/!is_overloaded());
   viewer.statuses = std::move(view.streams);
   if (context_.is_serving() && context_.is_open_to_clients) update_subscriptions(now, peer, viewer, request);
 }

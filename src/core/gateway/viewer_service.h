@@ -87,6 +87,15 @@ class ViewerService {
     std::set<StreamId> hidden_streams;  // As in UnprovableSites. They bid like the last rank.
     uint64_t refusal_count = 0;
     bool is_paused = false;
+
+    // Whether the CpuAdmission refuses the top rank, and with it every stream.
+    [[nodiscard]] bool is_refused() const {
+      return !streams.empty() && limit_causes[0] == LimitCause::kCpu && last_hop_limits[0] == 0;
+    }
+    // Then no change of a stream or of the path is worth the CPU time for a new status.
+    [[nodiscard]] bool is_told_cpu_full() const {
+      return is_refused() && !statuses.empty() && statuses[0].detail.cause == RefusalCause::kCpuFull;
+    }
   };
 
   void receive_request(TimePoint now, PeerId peer, ViewRequest request);
@@ -101,6 +110,7 @@ class ViewerService {
   [[nodiscard]] CpuViewer make_cpu_viewer(PeerId peer, const Viewer& viewer, const ViewRequest& request,
                                           std::span<const LastHopStream> streams) const;
   void poll_viewer(TimePoint now, PeerId peer, Viewer& viewer, ViewRequest& request);
+  [[nodiscard]] bool may_status_be_stale(PeerId peer, const Viewer& viewer, const ViewRequest& request) const;
   void admit_streams(PeerId peer, Viewer& viewer, const ViewRequest& request);
   void update_viewer(TimePoint now, PeerId peer, Viewer& viewer, const ViewRequest& request);
   void update_subscriptions(TimePoint now, PeerId peer, const Viewer& viewer, const ViewRequest& request);
@@ -131,6 +141,7 @@ class ViewerService {
   uint64_t examined_view_count_ = 0;
   CpuAdmission cpu_admission_;
   IntervalTimer poll_timer_;
+  IntervalTimer stream_change_timer_;  // For a large audience.
 };
 
 }  // namespace viewcast
