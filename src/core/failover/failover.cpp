@@ -136,8 +136,10 @@ void Failover::update_handshake_limit() {
 }
 
 void Failover::update_client_heartbeats() {
-  const Duration interval =
-      election_.is_role_contested() ? kContestedHeartbeatInterval : get_heartbeat_interval(announced_state_.role);
+  // An overloaded gateway has no CPU time for four times the heartbeats.
+  const Duration interval = election_.is_role_contested() && !is_overloaded_
+                                ? kContestedHeartbeatInterval
+                                : get_heartbeat_interval(announced_state_.role);
   if (std::exchange(client_heartbeat_interval_, interval) == interval) return;
   for (const auto& [peer, entry] : context_.peers) {
     if (entry.is_client()) context_.transport.set_heartbeat_interval(peer, interval);

@@ -34,7 +34,8 @@ constexpr Duration kMaxBusyAllowance = 1s;
 constexpr Duration kUnpingedViewerTimeout = 4 * kClientHeartbeatInterval;
 
 bool are_similar_counts(uint64_t first_count, uint64_t second_count) {
-  return std::min(first_count, second_count) * 4 > std::max(first_count, second_count) * 3;
+  const auto [min_count, max_count] = std::minmax(first_count, second_count);
+  return min_count >= kLargeAudienceSize || min_count * 4 > max_count * 3;
 }
 
 void count_client(Reachability& reachability, bool is_camera) {
@@ -245,9 +246,7 @@ Reachability ReachabilityMonitor::measure_clients(TimePoint now) {
     if (client.is_guest || (is_comparing_ && now < client.connect_time + kMaxConnectionSkew)) continue;
     if (!client.is_camera && has_large_audience() && pinged_viewer_count == kPingedViewerCount) {
       const TimePoint send_time = context_.transport.get_acknowledged_send_time(peer);
-      client.evidence.record_acknowledgement(now, send_time);
-      has_recent_acknowledgement |=
-          !is_comparing_ && now < client.evidence.acknowledgement_time + kClientTimeout + busy_allowance_;
+      has_recent_acknowledgement |= !is_comparing_ && now < send_time + kClientTimeout + busy_allowance_;
       if (now < send_time + kUnpingedViewerTimeout) ++unpinged_viewer_count;
       continue;
     }

@@ -19,8 +19,8 @@
 // therefore also takes over once a remote standby has replied for seconds, but only once until it reaches a site again.
 //
 // Of a large audience, only a few viewers are pinged. They show whether any viewer is reached. The others count as long
-// as they acknowledge heartbeats, and two counts that differ by less than a quarter are equal: some viewers always come
-// and go, and a busy gateway reads replies later than its idle standby.
+// as they acknowledge heartbeats. Two counts are equal if they differ by less than a quarter, or if both are large: a
+// busy gateway reads replies later than its idle standby, and an overloaded one accepts fewer sessions.
 //
 // Guests do not count, because one could force takeovers by choosing its gateway.
 //

@@ -60,7 +60,7 @@ void ViewerForwarder::send_frame(TimePoint now, PeerId viewer, const FramePointe
                                  const ViewerSubscription& subscription, const TrackDescriptor& descriptor) {
   VIEWCAST_ASSERT(context_.is_open_to_clients);
   const FrameInfo& info = frame->get_info();
-  if (!context_.access->may_send(viewer, info)) return;
+  if (info.capture_time < min_capture_time_ || !context_.access->may_send(viewer, info)) return;
   const TimePoint deadline = info.capture_time + subscription.deadline;
   // A batched frame competes only with the same viewer's frames.
   const bool is_outside =

@@ -31,6 +31,8 @@ class ViewerForwarder {
 
   // Replaces all subscriptions of `viewer`. No stream may occur twice. A retained stream gains no upper layer.
   void set_subscriptions(TimePoint now, PeerId viewer, std::vector<ViewerSubscription> subscriptions);
+  // No viewer is sent a frame that was captured before `time`.
+  void set_min_capture_time(TimePoint time) { min_capture_time_ = time; }
   void forward_frame(TimePoint now, const FramePointer& frame);
 
   [[nodiscard]] const Subscribers& get_subscribers(StreamId stream) const;
@@ -44,6 +46,7 @@ class ViewerForwarder {
 
   GatewayContext& context_;
   LeakyBucket outside_bucket_;
+  TimePoint min_capture_time_ = kDistantPast;
   std::map<PeerId, std::vector<ViewerSubscription>> subscriptions_;
   std::unordered_map<StreamId, Subscribers> subscribers_;  // Of the subscriptions with a layer.
 };

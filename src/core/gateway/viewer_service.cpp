@@ -102,6 +102,8 @@ void ViewerService::receive_request(TimePoint now, PeerId peer, ViewRequest requ
 }
 
 void ViewerService::reset_service(TimePoint now) {
+  // Sending a large audience the frames that it has missed would delay the newest ones past their deadline.
+  if (has_large_audience() && context_.is_serving() && !context_.role.is_handover) forwarder_.set_min_capture_time(now);
   for (auto& [peer, viewer] : viewers_) {
     forwarder_.set_subscriptions(now, peer, {});
     std::ranges::fill(viewer.last_hop_limits, kMaxLayerCount);

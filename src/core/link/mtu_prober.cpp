@@ -54,6 +54,9 @@ void MtuProber::write_due_chunks(ControlWriter& writer) {
 TimePoint MtuProber::send_due_probe(TimePoint now) {
   if (!is_enabled_ || mtu_ == candidates_.front()) return kNever;
   if (now < probe_time_) return probe_time_;
+  // For a large audience outside the studio, jumbo frames are too rare to be worth the CPU time of their probes.
+  if (path_.is_batched() && path_.uses_uplink())
+    probe_index_ = std::max<size_t>(probe_index_, kFirstRemoteCandidate * kProbesPerCandidate);
   const size_t candidate_index = probe_index_ / kProbesPerCandidate;
   if (candidate_index < candidates_.size() && candidates_[candidate_index] > mtu_) {
     if (!path_.can_send_deferrable_packet(now)) return probe_time_ = now + DeferrableBudget::kRetryInterval;

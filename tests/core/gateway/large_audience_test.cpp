@@ -183,6 +183,15 @@ TEST_F(LargeAudienceFailoverTest, AFewUnreachedViewersCauseNoTakeover) {
   EXPECT_FALSE(standby_.gateway.is_active());
 }
 
+TEST_F(LargeAudienceFailoverTest, MoreSessionsAtTheStandbyCauseNoTakeover) {
+  for (size_t count = 0; count < kViewerCount; ++count) {
+    ScriptedPeer& viewer = network_.connect_peer(standby_, {Role::kViewer, "site0"});
+    viewer.transport.set_heartbeat_interval(viewer.gateway, 500ms);
+  }
+  network_.run_for(4s);
+  EXPECT_FALSE(standby_.gateway.is_active());
+}
+
 TEST_F(LargeAudienceFailoverTest, TheStandbyReplacesAGatewayThatReachesHalfOfTheViewers) {
   cut_viewers_from_active_gateway(kViewerCount / 2);
   network_.run_for(3s);
