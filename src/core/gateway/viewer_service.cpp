@@ -19,6 +19,8 @@ constexpr Duration kLargeAudiencePollInterval = 200ms;
 constexpr Duration kNewStreamDemandInterval = 20ms;
 // The shortest interval at which a large audience is told of changed streams.
 constexpr Duration kStreamChangeInterval = 100ms;
+// Sending more viewers the frames that they have missed in a takeover would make the newest frames late.
+constexpr size_t kMaxCatchUpViewerCount = 400;
 constexpr size_t kMaxTurnStatusCount = 128;
 // A silent viewer gets no frames and has no demand. Its session, and with it its view, stays for longer.
 constexpr Duration kPauseTimeout = 3s;
@@ -102,8 +104,8 @@ void ViewerService::receive_request(TimePoint now, PeerId peer, ViewRequest requ
 }
 
 void ViewerService::reset_service(TimePoint now) {
-  // Sending a large audience the frames that it has missed would delay the newest ones past their deadline.
-  if (has_large_audience() && context_.is_serving() && !context_.role.is_handover) forwarder_.set_min_capture_time(now);
+  if (viewers_.size() > kMaxCatchUpViewerCount && context_.is_serving() && !context_.role.is_handover)
+    forwarder_.set_min_capture_time(now);
   for (auto& [peer, viewer] : viewers_) {
     forwarder_.set_subscriptions(now, peer, {});
     std::ranges::fill(viewer.last_hop_limits, kMaxLayerCount);
