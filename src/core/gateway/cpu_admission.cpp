@@ -28,7 +28,9 @@ void CpuAdmission::record_load(double busy_share, Duration batch_wait) {
   constexpr double kNeutralLoad = 0.95;
   busy_sample_count_ = busy_share > kNeutralLoad ? busy_sample_count_ + 1 : 0;
   is_batch_wait_long_ = busy_sample_count_ > 0 && batch_wait > kMaxBatchWait / 2;
-  const bool may_shed = batch_wait > kMaxBatchWait || busy_sample_count_ > kMaxBusySampleCount;
+  const bool refuses_viewers = cutoff_ && cutoff_->front() <= kOutsideBaseTier;
+  const bool may_shed = batch_wait > kMaxBatchWait ||
+                        busy_sample_count_ > (refuses_viewers ? kMaxRefusingSampleCount : kMaxBusySampleCount);
   budget_.record_load(may_shed ? busy_share : std::min(busy_share, kNeutralLoad), admitted_rate_, requested_rate_);
   // The rate of a loop with much idle time grows by one or two more steps.
   for (const double max_load : {0.7, 0.6}) {

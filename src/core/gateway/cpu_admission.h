@@ -39,6 +39,8 @@ class CpuAdmission {
   // A saturated loop sheds once a viewer's frames wait this long, or after this many samples.
   static constexpr Duration kMaxBatchWait = 120ms;
   static constexpr size_t kMaxBusySampleCount = 8;
+  // The same while it refuses whole viewers.
+  static constexpr size_t kMaxRefusingSampleCount = 24;
 
   explicit CpuAdmission(Duration frame_period) : layer_cost_(BitRate::from_transfer(kLayerCostBytes, frame_period)) {}
 

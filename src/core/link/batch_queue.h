@@ -5,6 +5,7 @@
 // more frames its batch has, and the less each costs. See journal/large-audiences.md.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 
 #include "core/base/identifiers.h"
@@ -17,9 +18,13 @@ class BatchQueue {
  public:
   // Covers the spread of the frames that one rig captures at one tick.
   static constexpr Duration kBatchDelay = 4ms;
-  // A turn ends after either, which takes about 3 ms, so that heartbeats and the frames for other sites stay in time.
-  static constexpr size_t kMaxTurnBatchCount = 48;
+  // A turn sends at most this, and get_turn_batch_count, so that heartbeats and frames for other sites stay in time.
   static constexpr size_t kMaxTurnByteCount = size_t{4} << 20;
+
+  // A batch takes about 60 us. So batches get half of the time even while handshakes make the turns long.
+  static size_t get_turn_batch_count(Duration turn_interval) {
+    return static_cast<size_t>(std::clamp<int64_t>(turn_interval / 120us, 48, 240));
+  }
 
   void add_viewer(TimePoint now, PeerId peer) { entries_.push_back({now + kBatchDelay, peer}); }
   [[nodiscard]] TimePoint get_due_time() const { return entries_.empty() ? kNever : entries_.front().due_time; }

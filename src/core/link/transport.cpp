@@ -115,9 +115,9 @@ class Transport::Implementation final : public SessionListener, public FrameRece
 
   // Serves the viewers inside the studio first. Returns when to call it again.
   TimePoint send_batches(TimePoint now) {
+    const size_t max_count = BatchQueue::get_turn_batch_count(now - std::exchange(batch_turn_time, now));
     const uint64_t end_byte_count = statistics.sent_frame_bytes + BatchQueue::kMaxTurnByteCount;
-    for (size_t count = 0; count < BatchQueue::kMaxTurnBatchCount && statistics.sent_frame_bytes < end_byte_count;
-         ++count) {
+    for (size_t count = 0; count < max_count && statistics.sent_frame_bytes < end_byte_count; ++count) {
       const TimePoint inside_time = context.inside_batches.get_due_time();
       TimePoint uplink_time = context.uplink_batches.get_due_time();
       if (uplink_time <= now) uplink_time = capacity.get_next_uplink_send_time(now);
@@ -169,6 +169,7 @@ class Transport::Implementation final : public SessionListener, public FrameRece
   ControlPacer control_pacer;
   RateMeter relay_meter;
   Duration max_batch_wait{};
+  TimePoint batch_turn_time = kDistantPast;
   std::unordered_map<PeerId, std::unique_ptr<PeerLink>> links;
   std::unordered_map<SiteId, std::vector<PeerLink*>> site_links;
   std::vector<std::unique_ptr<PeerLink>> closed_links;

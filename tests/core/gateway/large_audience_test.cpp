@@ -129,7 +129,7 @@ TEST_F(LargeAudienceTest, ASaturatedGatewayShedsUpperLayersAndThenRefusesTheLast
   EXPECT_EQ(last.layer_frame_counts[0], 12);
   EXPECT_LT(first.layer_frame_counts[1], 12);
 
-  run_with_load(1, 6);
+  run_with_load(1, CpuAdmission::kMaxRefusingSampleCount - CpuAdmission::kMaxBusySampleCount);
   count_frames_of_three_ticks();
   EXPECT_EQ(first.layer_frame_counts[0], 12);
   EXPECT_EQ(get_top_status(first).layers.at(1).detail.cause, RefusalCause::kCpuFull);
