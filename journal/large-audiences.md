@@ -1,0 +1,54 @@
+# Large audiences of native viewers on a gateway
+
+## Problem
+
+In 0.4.0, one core served about 250 outside viewers (4 streams of 2 layers each, 3 Mbit/s), and more than 300 made it
+collapse for all of them. A viewer's instant of 25,000 bytes cost about 210 us, of which 44% was in the kernel: each layer was
+its own send operation and woke the viewer. Each view change admitted all viewers again, nothing limited the audience, and
+the standby replaced the busy gateway again and again.
+
+750 viewers leave 89 us for an instant. One train of 25,000 bytes with AES-GCM costs about 15 us at the 13.6 to 16 Gbit per
+CPU-second of the roofline, and nginx needs 48 us on loopback.
+
+## Options
+
+- **Serve native viewers from `core/last_hop`.** That module writes to a reliable stream. Native viewers need loss repair,
+  pacing and a clock for each path, which are in `core/link`, so the cost would have stayed. Only `CpuBudget` is shared.
+- **Switch by the measured load.** The cheaper mode lowers the load that selects it, and the simulator has no load. The
+  number of viewers selects the mode instead. Sites with fewer than 64 viewers behave as before.
+- **Sums for each track, which a view change updates.** Blank costs and latency floors depend on whole views, so this needs
+  a new `LocalDemand`. Limiting how often the demand is rebuilt took the rebuild to about 2% of the time.
+
+## Choice
+
+`BatchQueue` sends a viewer's frames together, padded into one train. `CpuAdmission` sheds in a fixed order. A view change
+is admitted against the budgets of the last poll.
+
+| Change | Effect, on a machine with a load average of 50 to 90 unless stated |
+| --- | --- |
+| Batches, padding and the slower poll, measured together | 120 viewers: 0.38 to 0.21 cores |
+| No shedding for a burst of handshakes | 300 viewers on 0.45 cores: 44% to 99.9% of the frames have both layers |
+| Fewer handshakes, and longer timeouts for replies | 800 viewers: 2 to 0 takeovers |
+| No new statuses for refused viewers | They had taken 14% of the time, and control packets 15% |
+
+On an idle AMD EPYC machine with one core for each gateway, in three runs:
+
+| Load | Result |
+| --- | --- |
+| 750 outside viewers | At least 99.99% of the frames, 70 to 87% of them with both layers; 0.95 cores; no takeover |
+| 100 inside viewers at 90 Mbit/s | 10.2, 11.1 and 11.2 Gbit per CPU-second; the worst run had 98.7% of the frames |
+
+## What failed
+
+- Shedding on saturation alone: the handshakes of a simultaneous join saturate the loop for seconds, and the budget fell to
+  its minimum. The time that batches wait shows whether frames are late.
+- An overloaded gateway read other sites' replies after their timeout of 200 ms, and reported that it reached no site.
+- Once the active gateway accepted fewer handshakes, its standby had more viewers and took over for that reason.
+- A successor that resent 300 ms of frames to 750 viewers left gaps of 526 to 733 ms (p99). Without those frames, a viewer's
+  gap is about one deadline and one period. With 200 viewers, resending is better: 230 ms.
+
+## What remains
+
+The profile is flat. The largest parts are cache misses on the retained `Transfer` and `OutgoingSegment` of each layer
+(about 8%), their allocation (7%), and the polls of all viewers (10% in overload). One transfer for a whole batch would
+remove most of the first two.
