@@ -31,6 +31,9 @@ frees little CPU time.
 | OpenSSL with a BIO that collects all records for one `send` | 2.6 to 2.75 Gbit per CPU-second on a loaded machine, where nginx had 4.2. libcrypto, libssl and their two copies took 25% |
 | The same, with `RecordWriter` for TLS 1.3 with AES-128-GCM (chosen) | Encryption takes 5%. In three alternating runs on idle cores, 10,000 viewers on 8 cores got 4 to 17% of their frames whole before this change, and 45 to 63% after it |
 
+That comparison is not of `RecordWriter` alone: the same change rounded the hub's timer to 2 ms. By itself, it cut the share
+of libcrypto, libssl, libIPSec_MB and `memmove` in a profile from 25% to about 10%, of which 4% now decrypt acknowledgements.
+
 `RecordWriter` does what kernel TLS does: OpenSSL runs the handshake and decrypts, and hands over the sending key. The
 danger is a repeated nonce. So the server sends no session ticket, takes over only if the handshake's last step wrote
 nothing, and discards all that OpenSSL writes afterwards. Other ciphers and TLS 1.2 stay with OpenSSL.

@@ -1,6 +1,7 @@
 """viewcast-install-edge-bundle on a relocated machine. The mock of systemctl only records its arguments."""
 
 import os
+import shutil
 import subprocess
 import tempfile
 import unittest
@@ -59,6 +60,22 @@ class EdgeInstallerTest(unittest.TestCase):
         self.write_bundles(SPACE_FILE + "max_viewers = 100\n")
         self.assertEqual(self.install_bundle().stdout, b"started\n")
         self.assertEqual((self.root / "etc/edge.pem").read_text(), (self.bundle / "edge.pem").read_text())
+
+    def test_an_older_bundle_takes_no_revocation_or_restriction_back(self):
+        public_bundle = shutil.copytree(self.bundle, self.root / "public")
+        os.utime(public_bundle / "edge.toml", (1, 1))
+        curve = ["-algorithm", "EC", "-pkeyopt", "ec_paramgen_curve:P-256"]
+        run_program("openssl", "genpkey", *curve, "-out", "shop.key", cwd=self.root)
+        run_program("openssl", "pkey", "-in", "shop.key", "-pubout", "-out", "shop.pub", cwd=self.root)
+        tickets = 'show = "gala", ticket_keys = ["shop.pub"], revoked_tickets = "revoked.txt"'
+        for revoked_text in ("seat-1\nseat-2", "\ufeffseat-3\n", ""):
+            (self.root / "revoked.txt").write_text(revoked_text, encoding="utf-8")
+            self.write_bundles(SPACE_FILE.replace("public = true", tickets))
+            self.assertEqual(self.install_bundle().stdout, b"reloaded\n")
+        self.assertEqual((self.root / "etc/revoked-tickets.txt").read_text(), "seat-1\nseat-2\nseat-3\n")
+        self.bundle = public_bundle
+        self.assertIn(b"edge.toml is older", self.install_bundle().stderr)
+        self.assertIn("public = false", (self.root / "etc/edge.toml").read_text())
 
     def test_an_invalid_bundle_changes_nothing(self):
         installed_text = (self.root / "etc/edge.toml").read_text()
