@@ -37,6 +37,9 @@ On an idle AMD EPYC machine with one core for each gateway, in three runs:
 | --- | --- |
 | 750 outside viewers | At least 99.99% of the frames, 70 to 87% of them with both layers; 0.95 cores; no takeover |
 | 100 inside viewers at 90 Mbit/s | 10.2, 11.1 and 11.2 Gbit per CPU-second; the worst run had 98.7% of the frames |
+| 2,250 outside viewers | 15 to 23% of the frames, no viewer with 95% of its frames, and one takeover in each run |
+
+These runs precede the fixes for the last two failures below, which have not been measured on an idle machine.
 
 ## What failed
 
