@@ -61,3 +61,10 @@ to let a full handshake queue take CPU time from the upper layers.
 
 - Thousands of viewers on a network with delay or loss. The kernel here has no `netem`.
 - CUBIC. The machine refused a change of the congestion control, so all runs used BBR, whose pacing costs CPU time.
+
+## A non-author's reading of the record writer
+
+Model-labelled, and by reading only. The nonce is the sequence number under one key, a key update resets both, and the record
+count stays below the limit of RFC 8446. OpenSSL cannot send under the same key: tickets are off, the writer starts only if the
+last handshake step sent nothing, and OpenSSL's later output is discarded. That also discards its fatal alerts, so a client that
+sends a damaged record sees only a closed connection. No defect was found. This is no substitute for a security audit.

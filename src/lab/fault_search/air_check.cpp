@@ -54,7 +54,8 @@ AirRun plan_requests(const scenario::Scenario& schedule) {
   const scenario::Site& studio = schedule.sites[run.studio_index];
   const Duration final_time = from_seconds(schedule.duration_s) - kDrainTime;
   run.starts_off_air = draw_boolean(run.random, 0.5);
-  for (uint16_t index = 0; index < studio.gateway_count; ++index) run.requests.push_back({.gateway_index = index});
+  for (int index = 0; index < studio.gateway_count; ++index)
+    run.requests.push_back({.gateway_index = static_cast<uint16_t>(index)});
   for (double previous_time_s = 0; const scenario::Event& event : schedule.events) {
     if (std::exchange(previous_time_s, event.time_s) == event.time_s) continue;
     // The requests of one fault stay the same when the shrinker removes another.
