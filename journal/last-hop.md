@@ -91,7 +91,17 @@ At this size wakeups dominate: the HTTP thread sleeps between most acknowledgmen
 
 With 800 browsers that joined at once from one address, 2 to 57% of the frames arrived, joins took over 14 s, and the standby
 took over in four of six runs. The limit of 100 requests a second refused most upgrades after their TLS handshake, and the
-retries came in waves. Viewers with the token are now exempt, and retries have jitter.
+retries came in waves. Viewers with the token are now exempt, and retries have jitter. Three runs each after that change, on a host that withheld some
+CPU time:
+
+| Browsers that join at once | Frames | Gbit per CPU-second | Join, p99 | Gap after a kill, p99 | Takeovers |
+| --- | --- | --- | --- | --- | --- |
+| 750 | 100%, 100%, 96% | 3.3, 3.8, 2.9 | 6 to 10 s | 310 to 415 ms | 1 in one run |
+| 1,100 | 74%, 52%, 98% | 2.0, 1.1, 3.2 | 10 to 15 s | 0.4 to 1.7 s | 0 |
+
+No promise was violated. Joins are still slow, and at 1,100 the HTTP thread is saturated while browsers that have only
+reached the standby read `no_frames`. The likely cause of both, and of the takeover, is that handshakes queue past the
+browser's timeouts and are then repeated. That was not isolated.
 
 The first CPU controller cut in proportion to the load above 0.92. Dropping every upper layer saves only about a quarter
 of the time, so it fell to layer 0 in a burst of joins and needed 8 s to return. It now cuts only after three samples
