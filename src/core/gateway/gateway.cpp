@@ -114,6 +114,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
   }
 
   void on_peer_connected(TimePoint now, PeerId peer, const Identity& identity) override {
+    ++work_.handshake_count;
     const std::optional<Peer> entry = authorize_peer(identity, context_.site, config_.gateway_index);
     if (!entry) {
       ++context_.rejections.unauthorized_peer_count;
@@ -165,6 +166,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
   }
 
   void on_message(TimePoint now, PeerId peer, Topic topic, ByteSpan message) override {
+    ++work_.message_count;
     if (!context_.authorize_message(peer, topic)) return;
     if (parts_.edges.receive_message(now, peer, topic, message)) return;
     if (is_data_topic(topic)) return parts_.data_tracks.receive_message(now, peer, topic, message);
@@ -239,11 +241,13 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
   }
 
   void send_state(TimePoint now, SiteId neighbor, Topic topic, ByteSpan value, bool is_urgent) override {
+    ++work_.tree_update_count;
     parts_.neighbors.send_forest_state(now, neighbor, topic, value, is_urgent);
     if (is_urgent) parts_.failover.mark_forest_changed();
   }
 
   void on_child_added(TimePoint now, TrackId track, const ChildEdge& edge, Duration max_cached_age) override {
+    ++work_.tree_update_count;
     parts_.children.start_edge(now, track, edge, max_cached_age);
     parts_.failover.mark_forest_changed();
   }
@@ -284,6 +288,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
   GatewayContext context_;
   GatewayParts parts_;
   Lifecycle lifecycle_;
+  GatewayWork work_;
   bool has_new_last_hop_ = false;
   bool counts_browser_ = false;
   IntervalTimer margin_timer_{context_.frame_period};
@@ -367,6 +372,10 @@ GatewayStatus Gateway::get_status(TimePoint now) const {
 
 TransportStatistics Gateway::get_transport_statistics() const {
   return implementation_->transport_.get_statistics();
+}
+
+const GatewayWork& Gateway::get_work() const {
+  return implementation_->work_;
 }
 
 uint64_t Gateway::get_examined_view_count() const {

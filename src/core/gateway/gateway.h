@@ -22,6 +22,13 @@ class SecurityProvider;
 class StatusExchange;
 struct ReferenceReading;
 
+// Totals that the simulator charges CPU time for.
+struct GatewayWork {
+  uint64_t message_count = 0;      // Received control messages.
+  uint64_t handshake_count = 0;    // Completed ones.
+  uint64_t tree_update_count = 0;  // States that the Forest has sent, and edges that it has added.
+};
+
 class Gateway final : public Endpoint {
  public:
   static constexpr Duration kLoadInterval = 200ms;
@@ -60,6 +67,7 @@ class Gateway final : public Endpoint {
   [[nodiscard]] std::vector<TreeNodeStatus> get_tree_nodes() const;
   [[nodiscard]] GatewayStatus get_status(TimePoint now) const;
   [[nodiscard]] TransportStatistics get_transport_statistics() const;
+  [[nodiscard]] const GatewayWork& get_work() const;
   // See ViewerService.
   [[nodiscard]] uint64_t get_examined_view_count() const;
   // `observer` is called for each frame that has arrived completely.

@@ -196,7 +196,8 @@ size_t read_name_index(const JsonField& field, std::span<const std::string_view>
 HostSettings read_host_settings(const JsonField& object) {
   return {.wakeup_delay_ms = object.find_number("wakeup_delay_ms", kDelayRangeMs).value_or(0),
           .turn_ms = object.find_number("turn_ms", kDelayRangeMs).value_or(0),
-          .delivery_delay_ms = object.find_number("delivery_delay_ms", kDelayRangeMs).value_or(0)};
+          .delivery_delay_ms = object.find_number("delivery_delay_ms", kDelayRangeMs).value_or(0),
+.cpu_share = object.find_number("cpu_share", {0.001, 100})};
 }
 
 Event read_event(const JsonField& object, const Scenario& scenario) {

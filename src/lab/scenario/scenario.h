@@ -60,6 +60,8 @@ struct HostSettings {
   double wakeup_delay_ms = 0;    // The mean time for which a gateway waits for a core, exponentially distributed.
   double turn_ms = 0;            // The duration of each turn of a gateway's event loop.
   double delivery_delay_ms = 0;  // Datagrams from other sites arrive in batches, at this mean interval.
+  // The part of a core that each gateway gets. Without it, work takes no CPU time.
+  std::optional<double> cpu_share;
 };
 
 inline constexpr double kDefaultWallClockErrorMs = 2;

@@ -112,6 +112,7 @@ Json describe_site(const Simulation& simulation, size_t site_index) {
     if (const HostStatistics* host = simulation.find_host_statistics(site_index, gateway_index)) {
       object["gateways"].back()["host"] = {{"busy_s", to_seconds(host->busy_time)},
                                            {"max_turn_ms", to_milliseconds(host->max_turn_duration)}};
+      if (host->cpu_time > 0us) object["gateways"].back()["host"]["cpu_s"] = to_seconds(host->cpu_time);
     }
     if (status.is_active) neighbors = status.sites;
   }

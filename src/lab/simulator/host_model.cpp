@@ -18,10 +18,26 @@ double read_thread_cpu_time_s() {
 HostModel::HostModel(double cpu_time_factor, uint64_t seed)
     : cpu_time_factor_(cpu_time_factor), random_(seed), turn_limiter_(kRelayTurnInterval, kSocketBufferSize) {}
 
-Duration HostModel::measure_cpu_time(const auto& work) const {
+Duration HostModel::run_work(const scenario::HostSettings& settings, const Process& process, const auto& work) {
   const double start_time_s = cpu_time_factor_ > 0 ? read_thread_cpu_time_s() : 0;
+  const auto previous_cpu_time = compute_cpu_time(process.get_work());
   work();
-  return cpu_time_factor_ > 0 ? from_seconds((read_thread_cpu_time_s() - start_time_s) * cpu_time_factor_) : 0us;
+  const Duration real_time =
+      cpu_time_factor_ > 0 ? from_seconds((read_thread_cpu_time_s() - start_time_s) * cpu_time_factor_) : 0us;
+  if (!settings.cpu_share) return real_time;
+  const auto cpu_time = std::chrono::round<Duration>(compute_cpu_time(process.get_work()) - previous_cpu_time);
+  statistics_.cpu_time += cpu_time;
+  return real_time + from_seconds(to_seconds(cpu_time) / *settings.cpu_share);
+}
+
+// As in GatewayHost, the wait for a core counts as idle time.
+void HostModel::report_load(Process& process) {
+  if (phase_end_time_ < load_time_ + Gateway::kLoadInterval) return;
+  const Duration busy_time = statistics_.busy_time + (phase_end_time_ - turn_start_time_);
+  if (load_time_ != Duration::min())
+    process.record_cpu_load(to_seconds(busy_time - busy_time_at_load_time_) / to_seconds(phase_end_time_ - load_time_));
+  load_time_ = phase_end_time_;
+  busy_time_at_load_time_ = busy_time;
 }
 
 // A process whose next turn is due when the previous one ends keeps its core.
@@ -47,11 +63,12 @@ std::optional<Step> HostModel::run_process(Step step, const scenario::HostSettin
         turn_limiter_.record_turn(TimePoint(turn_start_time_), process.get_queued_byte_count(),
                                   process.get_max_turn_interval().value_or(Duration::max()));
         process.hold_datagrams();
-        phase_end_time_ += measure_cpu_time([&] { process.receive_datagrams(/*has_arrival_times=*/true); });
+        phase_end_time_ += run_work(settings, process, [&] { process.receive_datagrams(/*has_arrival_times=*/true); });
         break;
       case Phase::kReceiving:
         phase_ = Phase::kAdvancing;
-        phase_end_time_ += measure_cpu_time([&] { timer_step_ = process.advance_program(); });
+        if (settings.cpu_share) report_load(process);
+        phase_end_time_ += run_work(settings, process, [&] { timer_step_ = process.advance_program(); });
         phase_end_time_ += from_milliseconds(settings.turn_ms);
         break;
       case Phase::kAdvancing:

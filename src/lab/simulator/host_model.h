@@ -2,7 +2,8 @@
 //
 // A turn has the phases of UdpHost. The process sleeps until an event and the TurnLimiter allow a turn, and gets a core
 // after a random wakeup delay. It reads the queued datagrams with their arrival times, and then advances. The datagrams
-// of a turn leave when the turn ends, so a long turn leaves the uplink idle.
+// of a turn leave when the turn ends, so a long turn leaves the uplink idle. With a cpu_share, each phase lasts
+// as long as its work takes on that part of a core, and the gateway gets the load reports of GatewayHost.
 #pragma once
 
 #include "core/base/random.h"
@@ -14,6 +15,7 @@ namespace viewcast::simulator {
 struct HostStatistics {
   Duration busy_time{};
   Duration max_turn_duration{};
+  Duration cpu_time{};  // Modelled, while the host had a cpu_share.
 };
 
 class HostModel {
@@ -31,8 +33,10 @@ class HostModel {
   enum class Phase : uint8_t { kSleeping, kWaking, kReceiving, kAdvancing };
 
   void begin_wakeup(Duration event_time, const scenario::HostSettings& settings);
-  // Runs `work`, and returns its CPU time multiplied by cpu_time_factor_.
-  Duration measure_cpu_time(const auto& work) const;
+  // Runs `work`, and returns its duration: the modelled CPU time divided by cpu_share, plus the real CPU time
+  // multiplied by cpu_time_factor_.
+  Duration run_work(const scenario::HostSettings& settings, const Process& process, const auto& work);
+  void report_load(Process& process);
 
   double cpu_time_factor_;
   Random random_;
@@ -42,6 +46,8 @@ class HostModel {
   Duration phase_end_time_ = Duration::min();
   Duration turn_start_time_{};
   std::optional<Step> timer_step_;
+  Duration load_time_ = Duration::min();  // Of the last load report.
+  Duration busy_time_at_load_time_{};
   HostStatistics statistics_;
 };
 

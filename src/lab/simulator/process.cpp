@@ -19,6 +19,7 @@ void Process::start_program(ProgramEnvironment environment) {
   environment.reference_snapshot = &reference_snapshot_;
   is_socket_open_ = true;
   has_signal_ = true;
+  work_ = {};
   program_ = create_program(std::move(environment));
 }
 
@@ -47,7 +48,7 @@ void Process::record_send_delay() {
 void Process::release_datagrams() {
   is_holding_datagrams_ = false;
   for (const auto& [destination, bytes] : std::exchange(unsent_datagrams_, {})) {
-    std::ranges::copy(bytes, allocate_datagram(destination, bytes.size()).begin());
+    std::ranges::copy(bytes, send_datagram(destination, bytes.size()).begin());
   }
 }
 
@@ -82,6 +83,9 @@ void Process::receive_datagrams(bool has_arrival_times) {
                               datagram.buffer.get_bytes());
     datagram.buffer = {};
   }
+  work_.received_packet_count += received_datagrams_.size();
+  work_.byte_count += received_byte_count_;
+  if (const Gateway* gateway = get_gateway()) work_.gateway = gateway->get_work();
   clear_socket();
 }
 
@@ -90,6 +94,8 @@ std::optional<Step> Process::advance_program() {
   has_signal_ = false;
   endpoint_time_ = step_ * kStepDuration;
   const Duration next_time = program_->advance(endpoint_time_);
+  ++work_.turn_count;
+  if (const Gateway* gateway = get_gateway()) work_.gateway = gateway->get_work();
   if (is_terminating_ && program_->is_stopped()) {
     program_.reset();
     kill_program();
@@ -98,13 +104,23 @@ std::optional<Step> Process::advance_program() {
   return std::max(step_ + 1, round_up_to_step(next_time));
 }
 
+void Process::record_cpu_load(double busy_share) {
+  if (is_running()) program_->record_cpu_load(busy_share);
+}
+
 MutableByteSpan Process::allocate_datagram(const SocketAddress& destination, size_t size) {
   VIEWCAST_ASSERT(size <= kMaxUdpPayloadSize);
   if (!is_socket_open_) {
     discarded_buffer_ = DatagramBuffer(size);
     return discarded_buffer_.get_bytes();
   }
+  ++work_.sent_packet_count;
+  work_.byte_count += size;
   if (is_holding_datagrams_) return unsent_datagrams_.emplace_back(destination, size).second;
+  return send_datagram(destination, size);
+}
+
+MutableByteSpan Process::send_datagram(const SocketAddress& destination, size_t size) {
   sent_byte_count_ += size;
   ++sent_datagram_count_;
   return network_.send_datagram(step_, location_, Location::from_address(destination), size);

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "lab/simulator/cpu_model.h"
 #include "lab/simulator/program.h"
 #include "lab/simulator/site_network.h"
 
@@ -36,6 +37,7 @@ class Process final : public DatagramSink {
   void receive_datagrams(bool has_arrival_times);
   // Returns the step of the program's next timer, if it has one.
   std::optional<Step> advance_program();
+  void record_cpu_load(double busy_share);
 
   MutableByteSpan allocate_datagram(const SocketAddress& destination, size_t size) override;
   [[nodiscard]] Duration get_send_delay() const override { return send_delay_; }
@@ -50,10 +52,12 @@ class Process final : public DatagramSink {
   [[nodiscard]] std::optional<Duration> get_max_turn_interval() const;
   [[nodiscard]] uint64_t get_sent_byte_count() const { return sent_byte_count_; }
   [[nodiscard]] uint64_t get_sent_datagram_count() const { return sent_datagram_count_; }
+  [[nodiscard]] const ProcessWork& get_work() const { return work_; }
 
  private:
   [[nodiscard]] bool is_running() const { return program_ && !is_paused(); }
   void clear_socket();
+  MutableByteSpan send_datagram(const SocketAddress& destination, size_t size);
 
   Location location_;
   SiteNetwork& network_;
@@ -71,6 +75,7 @@ class Process final : public DatagramSink {
   size_t received_byte_count_ = 0;  // Of received_datagrams_.
   uint64_t sent_byte_count_ = 0;
   uint64_t sent_datagram_count_ = 0;
+  ProcessWork work_;
   DatagramBuffer discarded_buffer_;
   ByteVector reference_snapshot_;
   std::unique_ptr<Program> program_;

@@ -48,6 +48,8 @@ class Program {
   virtual Endpoint& get_endpoint() = 0;
   // `now` and the result are true times.
   virtual Duration advance(Duration now) = 0;
+  // As Gateway::record_cpu_load.
+  virtual void record_cpu_load(double /*busy_share*/) {}
   // Handles SIGTERM. The process exits once is_stopped.
   virtual void request_stop(Duration /*now*/) { is_stop_requested_ = true; }
   [[nodiscard]] virtual bool is_stopped() const { return is_stop_requested_; }
