@@ -37,6 +37,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
   friend class Gateway;
 
   TimePoint advance(TimePoint now) {
+    context_.shedder.record_turn(now);
     lifecycle_.advance(now);
     if (lifecycle_.is_stopped()) return kNever;
     if (std::exchange(has_new_last_hop_, false)) add_in_process_viewers(now);

@@ -33,6 +33,14 @@ bool is_near_rate(BitRate rate, BitRate other) {
   return std::max(rate, other) <= std::min(rate, other) * kMaxRatio;
 }
 
+// `index` counts the ranking, and then the retained streams.
+uint8_t get_shed_limit(const LoadShedder& shedder, const ViewRequest& request, size_t index) {
+  if (index >= request.ranking.size()) return shedder.is_shedding() ? 0 : kMaxLayerCount;
+  const uint8_t limit = shedder.get_layer_limit(index);
+  // A viewer that needs whole frames loses a stream only with its layer 0.
+  return request.accepts_partial_frames || limit == 0 ? limit : kMaxLayerCount;
+}
+
 }  // namespace
 
 ViewerService::ViewerService(GatewayContext& context, const SiteDirectory& directory, const TrackMonitor& monitor,
@@ -116,7 +124,10 @@ void ViewerService::reset_service(TimePoint now) {
 }
 
 void ViewerService::record_cpu_load(double busy_share) {
-  if (!has_large_audience() || !context_.is_serving()) return;
+  // A large audience is itself the load, and the CpuAdmission sheds it by viewer.
+  if (context_.is_serving() && !has_large_audience()) return context_.shedder.record_load(busy_share);
+  context_.shedder = {};
+  if (!context_.is_serving()) return;
   cpu_admission_.record_load(busy_share, context_.transport.take_max_batch_wait());
   poll_timer_.expire_now();
 }
@@ -156,6 +167,7 @@ void ViewerService::publish_demand(TimePoint now) {
     if (viewer.is_refused()) continue;
     ViewDemand& view = views.emplace_back(make_view_demand(*viewer.request, viewer.last_hop_limits));
     view.viewer = peer;
+    if (context_.shedder.is_shedding()) view.predicted.clear();
     for (StreamDemand& demand : view.streams) {
       if (viewer.hidden_streams.contains(demand.stream)) demand.weight = get_rank_weight(kMaxRankingLength - 1);
     }
@@ -285,7 +297,8 @@ void ViewerService::admit_streams(PeerId peer, Viewer& viewer, const ViewRequest
   const CpuViewer cpu_viewer = make_cpu_viewer(peer, viewer, request, streams);
   std::vector<uint8_t> cpu_limits(streams.size());
   for (size_t index = 0; index < streams.size(); ++index) {
-    cpu_limits[index] = cpu_admission_.get_layer_limit(cpu_viewer, index);
+    cpu_limits[index] =
+        std::min(cpu_admission_.get_layer_limit(cpu_viewer, index), get_shed_limit(context_.shedder, request, index));
     streams[index].available_layer_count = std::min(streams[index].available_layer_count, cpu_limits[index]);
   }
   if (viewer.is_refused() && cpu_limits == viewer.last_hop_limits) return;

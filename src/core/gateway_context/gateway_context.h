@@ -6,6 +6,7 @@
 
 #include "core/forest/forest.h"
 #include "core/gateway_context/gateway_config.h"
+#include "core/gateway_context/load_shedder.h"
 #include "core/gateway_context/peer_table.h"
 #include "core/link/transport.h"
 #include "core/wire/codec.h"
@@ -47,6 +48,7 @@ struct GatewayContext {
   bool is_open_to_clients = false;
 
   RejectionCounts rejections;
+  LoadShedder shedder;                    // Written by the Gateway and the ViewerService.
   const AccessControl* access = nullptr;  // Set by GatewayParts.
   double outside_viewer_share = 0;        // Of the uplink, which the Forest may not use. Written by the ViewerService.
   double browser_uplink_share = 0;        // The same for browsers. Written by the BrowserService.

@@ -151,7 +151,7 @@ void NeighborTable::set_client_reachability(uint8_t unreached_kind_count,
 
 void NeighborTable::advance(TimePoint now) {
   if (!context_.is_serving() || !poll_timer_.poll_expiry(now)) return;
-  context_.forest->set_uplink_offered(context_.is_open_to_clients);
+  context_.forest->set_uplink_offered(context_.is_open_to_clients && context_.shedder.is_relaying_allowed());
   context_.forest->set_site_capacity(
       std::max(context_.transport.get_uplink_capacity() *
                        (1 - context_.outside_viewer_share - context_.browser_uplink_share) -
@@ -403,7 +403,8 @@ void NeighborTable::update_link_activity(TimePoint now, SiteId site, Neighbor& n
     link.fast_start_time = kNever;
     context_.transport.set_heartbeat_interval(link.peer, kIdleHeartbeatInterval);
   }
-  const bool is_probing = is_in_use || context_.forest->is_neighbor_preferred(site);
+  const bool is_probing =
+      !context_.shedder.is_shedding() && (is_in_use || context_.forest->is_neighbor_preferred(site));
   if (std::exchange(link.is_probing, is_probing) != is_probing) context_.transport.set_probing(link.peer, is_probing);
 }
 

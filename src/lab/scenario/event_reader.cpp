@@ -197,7 +197,7 @@ HostSettings read_host_settings(const JsonField& object) {
   return {.wakeup_delay_ms = object.find_number("wakeup_delay_ms", kDelayRangeMs).value_or(0),
           .turn_ms = object.find_number("turn_ms", kDelayRangeMs).value_or(0),
           .delivery_delay_ms = object.find_number("delivery_delay_ms", kDelayRangeMs).value_or(0),
-.cpu_share = object.find_number("cpu_share", {0.001, 100})};
+          .cpu_share = object.find_number("cpu_share", {0.001, 100})};
 }
 
 Event read_event(const JsonField& object, const Scenario& scenario) {

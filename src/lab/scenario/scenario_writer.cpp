@@ -40,8 +40,8 @@ void write_link_settings(Json& object, const LinkSettings& settings) {
 
 Json format_host_settings(const HostSettings& settings) {
   Json object{{"wakeup_delay_ms", settings.wakeup_delay_ms},
-          {"turn_ms", settings.turn_ms},
-          {"delivery_delay_ms", settings.delivery_delay_ms}};
+              {"turn_ms", settings.turn_ms},
+              {"delivery_delay_ms", settings.delivery_delay_ms}};
   if (settings.cpu_share) object["cpu_share"] = *settings.cpu_share;
   return object;
 }

@@ -7,6 +7,8 @@
 namespace viewcast::simulator {
 namespace {
 
+constexpr size_t kReceiveBatchSize = 32;
+
 double read_thread_cpu_time_s() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
@@ -28,6 +30,17 @@ Duration HostModel::run_work(const scenario::HostSettings& settings, const Proce
   const auto cpu_time = std::chrono::round<Duration>(compute_cpu_time(process.get_work()) - previous_cpu_time);
   statistics_.cpu_time += cpu_time;
   return real_time + from_seconds(to_seconds(cpu_time) / *settings.cpu_share);
+}
+
+// As in UdpHost, a backlog is read in batches and for a limited time, so that timers and heartbeats still run.
+Duration HostModel::receive_datagrams(const scenario::HostSettings& settings, Process& process) {
+  const size_t batch_size = settings.cpu_share ? kReceiveBatchSize : SIZE_MAX;
+  const auto receive_batch = [&] { process.receive_datagrams(/*has_arrival_times=*/true, batch_size); };
+  Duration duration = run_work(settings, process, receive_batch);
+  const Duration max_duration = duration + get_receive_time_limit(process.get_send_delay());
+  while (process.has_pending_datagram() && duration < max_duration)
+    duration += run_work(settings, process, receive_batch);
+  return duration;
 }
 
 // As in GatewayHost, the wait for a core counts as idle time.
@@ -63,7 +76,7 @@ std::optional<Step> HostModel::run_process(Step step, const scenario::HostSettin
         turn_limiter_.record_turn(TimePoint(turn_start_time_), process.get_queued_byte_count(),
                                   process.get_max_turn_interval().value_or(Duration::max()));
         process.hold_datagrams();
-        phase_end_time_ += run_work(settings, process, [&] { process.receive_datagrams(/*has_arrival_times=*/true); });
+        phase_end_time_ += receive_datagrams(settings, process);
         break;
       case Phase::kReceiving:
         phase_ = Phase::kAdvancing;

@@ -36,6 +36,7 @@ class HostModel {
   // Runs `work`, and returns its duration: the modelled CPU time divided by cpu_share, plus the real CPU time
   // multiplied by cpu_time_factor_.
   Duration run_work(const scenario::HostSettings& settings, const Process& process, const auto& work);
+  Duration receive_datagrams(const scenario::HostSettings& settings, Process& process);
   void report_load(Process& process);
 
   double cpu_time_factor_;

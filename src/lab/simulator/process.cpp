@@ -73,20 +73,22 @@ std::optional<Duration> Process::get_max_turn_interval() const {
   return program_ ? program_->get_endpoint().get_max_turn_interval() : std::nullopt;
 }
 
-void Process::receive_datagrams(bool has_arrival_times) {
+void Process::receive_datagrams(bool has_arrival_times, size_t max_count) {
   if (!is_running()) return;
   Endpoint& endpoint = program_->get_endpoint();
-  for (Datagram& datagram : received_datagrams_) {
+  const size_t count = std::min(max_count, received_datagrams_.size());
+  for (Datagram& datagram : std::span(received_datagrams_).first(count)) {
     const Step receive_step = has_arrival_times ? round_up_to_step(datagram.arrival_time) : step_;
     endpoint_time_ = std::max(endpoint_time_, receive_step * kStepDuration);
     endpoint.receive_datagram(clock_.to_local_time(endpoint_time_), datagram.source.to_address(),
                               datagram.buffer.get_bytes());
+    work_.byte_count += datagram.buffer.get_size();
+    received_byte_count_ -= datagram.buffer.get_size();
     datagram.buffer = {};
   }
-  work_.received_packet_count += received_datagrams_.size();
-  work_.byte_count += received_byte_count_;
+  work_.received_packet_count += count;
   if (const Gateway* gateway = get_gateway()) work_.gateway = gateway->get_work();
-  clear_socket();
+  received_datagrams_.erase(received_datagrams_.begin(), received_datagrams_.begin() + static_cast<ptrdiff_t>(count));
 }
 
 std::optional<Step> Process::advance_program() {

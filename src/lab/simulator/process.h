@@ -33,8 +33,8 @@ class Process final : public DatagramSink {
   void record_send_delay();
 
   void deliver_datagram(Datagram& datagram);
-  // Passes the queued datagrams to the program.
-  void receive_datagrams(bool has_arrival_times);
+  // Passes the oldest max_count queued datagrams to the program.
+  void receive_datagrams(bool has_arrival_times, size_t max_count = SIZE_MAX);
   // Returns the step of the program's next timer, if it has one.
   std::optional<Step> advance_program();
   void record_cpu_load(double busy_share);
@@ -48,6 +48,7 @@ class Process final : public DatagramSink {
   [[nodiscard]] bool is_paused() const { return pause_count_ > 0; }
   // Whether a datagram or a signal awaits the next turn.
   [[nodiscard]] bool has_pending_event() const { return is_running() && (has_signal_ || !received_datagrams_.empty()); }
+  [[nodiscard]] bool has_pending_datagram() const { return is_running() && !received_datagrams_.empty(); }
   [[nodiscard]] size_t get_queued_byte_count() const { return received_byte_count_; }
   [[nodiscard]] std::optional<Duration> get_max_turn_interval() const;
   [[nodiscard]] uint64_t get_sent_byte_count() const { return sent_byte_count_; }

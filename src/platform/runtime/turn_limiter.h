@@ -16,6 +16,12 @@
 
 namespace viewcast {
 
+// After a stall, the backlog is read before timers run, so that they do not take it for silence; but only for twice
+// as long as the last advance took, within limits. So a saturated loop delays what it sends before what it receives.
+inline Duration get_receive_time_limit(Duration send_delay) {
+  return std::clamp<Duration>(2 * send_delay, 4ms, 16ms);
+}
+
 class TurnLimiter {
  public:
   static constexpr int kBurstTurnCount = 64;

@@ -22,11 +22,6 @@
 namespace viewcast {
 namespace {
 
-// After a stall, the backlog is read before timers run, so that they do not take it for silence; but only for twice
-// as long as the last advance took, within these limits. So a saturated loop delays what it sends before what it
-// receives.
-constexpr Duration kMinReceiveTimeLimit = 4ms;
-constexpr Duration kMaxReceiveTimeLimit = 16ms;
 constexpr Duration kIdleSampleInterval = 500ms;
 constexpr unsigned long kTimerSlackNs = 1000;  // The kernel's default is 50 us.
 
@@ -156,8 +151,7 @@ class UdpHost::Implementation {
       return fallback_sockets.deliver_datagrams(endpoint, endpoint_time_) || may_have_more;
     };
     if (!deliver_batches()) return;
-    const TimePoint end_time =
-        read_process_clock() + std::clamp(2 * send_delay, kMinReceiveTimeLimit, kMaxReceiveTimeLimit);
+    const TimePoint end_time = read_process_clock() + get_receive_time_limit(send_delay);
     while (deliver_batches() && read_process_clock() < end_time) {
     }
   }

@@ -1,0 +1,37 @@
+// What a gateway sheds while its event loop has too little CPU time.
+//
+// A busy loop is still in time, because its batches grow. It is overloaded once it has no idle time and its turns are
+// long. The first step takes a second of overload, so a stall sheds nothing. The steps are:
+//  1. probes to other sites, prefetches and retained streams;
+//  2. the upper layers of its viewers' streams, from the lowest rank up;
+//  3. relaying for other sites;
+//  4. the low ranks, except layer 0 of the top rank.
+// Steps 3 and 4 remove whole streams from views, so they need much longer turns. The steps are undone in reverse order.
+// See journal/cpu-model.md.
+#pragma once
+
+#include "core/base/identifiers.h"
+#include "core/base/units.h"
+
+namespace viewcast {
+
+class LoadShedder {
+ public:
+  void record_turn(TimePoint now);
+  // Call it every Gateway::kLoadInterval.
+  void record_load(double busy_share);
+
+  [[nodiscard]] bool is_shedding() const { return level_ > 0; }
+  [[nodiscard]] bool is_relaying_allowed() const;
+  // The first refused layer of the stream at rank_index of a ranking, or kMaxLayerCount.
+  [[nodiscard]] uint8_t get_layer_limit(size_t rank_index) const;
+
+ private:
+  size_t level_ = 0;
+  TimePoint turn_time_ = kNever;
+  Duration max_turn_interval_{};  // Since the last record_load.
+  int overloaded_sample_count_ = 0;
+  int relaxed_sample_count_ = 0;
+};
+
+}  // namespace viewcast
