@@ -173,12 +173,19 @@ class CauseOracle::Query {
     return error_ms;
   }
 
+  [[nodiscard]] bool is_endpoint(std::optional<size_t> site_index, size_t source_index) const {
+    return site_index == source_index || site_index == claim_.viewer.site_index;
+  }
+
   // Whether the references of `site_index` and the viewer's site are certain to keep their stated errors. A gateway
-  // takes changed delays in both directions for a step of its reference.
+  // takes changed delays in both directions of its own links for a step of its reference.
   [[nodiscard]] bool has_references(size_t site_index) const {
     const auto is_delay_change = [&](const Event& event) {
       const auto* action = std::get_if<SetLink>(&event.action);
-      return action != nullptr && action->is_one_way && event.time_s > 0 && event.get_start_time() < window_.end;
+      return action != nullptr && action->is_one_way && event.time_s > 0 && event.get_start_time() < window_.end &&
+             std::ranges::count(action->change.assignments, &LinkSettings::delay_ms, &LinkChange::Assignment::field) >
+                 0 &&
+             std::ranges::any_of(action->site_indexes, [&](size_t index) { return is_endpoint(index, site_index); });
     };
     return have_time_sources(site_index) &&
            !network_.has_event({0s, window_.end}, std::mem_fn(&Event::is_any_of<SetClock>)) &&
@@ -315,19 +322,27 @@ class CauseOracle::Query {
     return std::ranges::adjacent_find(stream.frames, is_matching_pair) != stream.frames.end();
   }
 
+  [[nodiscard]] bool was_requested(StreamIndex stream) const {
+    return std::ranges::any_of(oracle_.requests_[claim_.viewer.site_index], [&](const Request& request) {
+      return request.interval.overlaps(window_) && std::ranges::count(request.ranking, stream) > 0;
+    });
+  }
+
   // A change of phase gives a camera other intervals than its frame rate does. Returns whether the histories have
   // `interval` for the stream, and a clearly different one for another camera. A faster camera is between its captures
-  // in an instant of a slower one.
+  // in an instant of a slower one, which the viewer's site must have requested.
   [[nodiscard]] bool is_recorded_interval(Duration interval) const {
     const auto is_close = [&](Duration other) { return std::chrono::abs(other - interval) <= interval / 16; };
-    const auto is_different = [&](Duration other) {
-      return std::min(other, interval) <= std::max(other, interval) * 15 / 16;
-    };
+    const auto is_shorter = [&](Duration other) { return other <= interval * 15 / 16; };
+    const auto is_longer = [&](Duration other) { return interval <= other * 15 / 16; };
     if (!has_recent_interval(claim_.stream, is_close)) return false;
     for (size_t site_index = 0; site_index < scenario_.sites.size(); ++site_index) {
       for (int index = 0; index < scenario_.sites[site_index].camera_count; ++index) {
-        const StreamRecord& other = oracle_.run_.get_stream(oracle_.run_.get_first_stream(site_index) + index);
-        if (&other != &claim_.stream && has_recent_interval(other, is_different)) return true;
+        const StreamIndex stream = oracle_.run_.get_first_stream(site_index) + index;
+        const StreamRecord& other = oracle_.run_.get_stream(stream);
+        if (&other == &claim_.stream) continue;
+        if (has_recent_interval(other, is_shorter) || (was_requested(stream) && has_recent_interval(other, is_longer)))
+          return true;
       }
     }
     return false;
@@ -381,8 +396,13 @@ class CauseOracle::Query {
 
   // Without references, a session between the two sites bounds the error, and so do two sessions through one relay.
   [[nodiscard]] std::string refute_unbounded_error() const {
+    // References need no session, so only a new gateway at one of the two sites can lack one.
+    const auto is_endpoint_fault = [&](const Event& event) {
+      return is_endpoint(event.find_failed_gateway_site(), site_);
+    };
+    if (has_references(site_) && window_.start >= 0s && !network_.has_event(window_, is_endpoint_fault))
+      return "both sites have references";
     if (has_recent_outage()) return "";
-    if (has_references(site_)) return "both sites have references";
     for (size_t relay = 0; relay < scenario_.sites.size(); ++relay) {
       if (has_session(site_, relay) && has_session(relay, claim_.viewer.site_index)) return "packets bound the error";
     }

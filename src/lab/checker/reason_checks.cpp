@@ -216,10 +216,12 @@ class StandingStatusCheck final : public ViewerObserver {
 
   [[nodiscard]] bool may_own_site_be_down(Duration time) const {
     int fault_count = 0;
+    std::set<int> gateway_indexes;
     for (size_t index = 0; index < scenario_.events.size(); ++index) {
       const auto* fault = std::get_if<scenario::GatewayFault>(&scenario_.events[index].action);
       if (fault != nullptr && fault->site_index == state_.viewer.site_index &&
-          get_event_interval(scenario_, index).contains(time))
+          get_event_interval(scenario_, index).contains(time) &&
+          (!fault->gateway_index || gateway_indexes.insert(*fault->gateway_index).second))
         ++fault_count;
     }
     return fault_count >= scenario_.sites[state_.viewer.site_index].gateway_count;

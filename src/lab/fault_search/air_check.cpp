@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 
 #include "lab/fault_search/air_gateway.h"
 #include "lab/fault_search/draws.h"
@@ -48,6 +49,34 @@ std::optional<uint16_t> find_intact_gateway(const scenario::Scenario& schedule, 
   return std::nullopt;
 }
 
+// Whether the schedule permits the limit of docs/privacy.md: a publisher is paused or cut off from before a gateway's
+// start until after an `off` at time_s, and all other publishers stop or are cut off too.
+bool may_forget_off(const scenario::Scenario& schedule, size_t studio_index, double time_s) {
+  const auto get_end_time_s = [&](const scenario::Event& event) {
+    return event.time_s + event.duration_s.value_or(schedule.duration_s);
+  };
+  const auto spans_gateway_start = [&](const scenario::Event& outage) {
+    return get_end_time_s(outage) >= time_s && std::ranges::any_of(schedule.events, [&](const scenario::Event& event) {
+             const auto* fault = std::get_if<scenario::GatewayFault>(&event.action);
+             return fault != nullptr && fault->site_index == studio_index && fault->signal != scenario::Signal::kStop &&
+                    get_end_time_s(event) >= outage.time_s && get_end_time_s(event) <= time_s;
+           });
+  };
+  std::set<std::string> failing_streams;
+  bool has_paused_publisher = false;
+  for (const scenario::Event& event : schedule.events) {
+    if (event.is_any_of<scenario::CutGateway>() && event.find_failed_gateway_site() == studio_index &&
+        spans_gateway_start(event))
+      return true;
+    const auto* fault = std::get_if<scenario::CameraFault>(&event.action);
+    if (fault == nullptr || schedule.find_source_site(fault->stream) != studio_index || get_end_time_s(event) < time_s)
+      continue;
+    failing_streams.insert(fault->stream);
+    has_paused_publisher |= fault->signal == scenario::Signal::kStop && spans_gateway_start(event);
+  }
+  return has_paused_publisher && std::ssize(failing_streams) == schedule.sites[studio_index].camera_count;
+}
+
 // The last request puts the whole site on the air, after the recovery from the faults.
 AirRun plan_requests(const scenario::Scenario& schedule) {
   AirRun run{.studio_index = select_studio(schedule), .random = Random(derive_seed(schedule, "air"))};
@@ -63,7 +92,8 @@ AirRun plan_requests(const scenario::Scenario& schedule) {
     const auto add_request = [&](double time_s, bool is_off_air) {
       AirRequest request{.time = from_seconds(time_s),
                          .gateway_index = static_cast<uint16_t>(random.draw_index(studio.gateway_count)),
-                         .is_off_air = is_off_air};
+                         .is_off_air = is_off_air,
+                         .may_be_forgotten = may_forget_off(schedule, run.studio_index, time_s)};
       if (draw_boolean(random, 0.25)) request.camera_index = random.draw_index(studio.camera_count);
       if (request.time < final_time) run.requests.push_back(request);
     };

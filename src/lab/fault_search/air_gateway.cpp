@@ -50,7 +50,7 @@ class AirGateway final : public simulator::Program {
       const AirOutcome outcome = judge_confirmation(confirmation, request->is_off_air);
       // On intact disks, the gateways alone keep an `off`.
       const bool needs_sources = request->is_off_air && run_.starts_off_air;
-      if (needs_sources && confirmation.silent_source_count > 0) continue;
+      if (needs_sources && request->may_be_forgotten && confirmation.silent_source_count > 0) continue;
       if (outcome == AirOutcome::kConfirmed || (outcome == AirOutcome::kSourcesMissing && !needs_sources)) {
         request->confirmation_time = now;
       }

@@ -14,6 +14,9 @@ struct AirRequest {
   uint16_t gateway_index = 0;
   bool is_off_air = false;
   std::optional<uint16_t> camera_index;
+  // A publisher may be paused or cut off since before a gateway's start, and all others may stop. It then restores
+  // `on`.
+  bool may_be_forgotten = false;
 
   // The results.
   bool is_applied = false;

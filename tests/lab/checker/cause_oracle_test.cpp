@@ -19,6 +19,11 @@ class CauseOracleTest : public RecordedRun {
     EXPECT_TRUE(report.violations.empty()) << format_violations(report);
   }
 
+  [[nodiscard]] bool has_false_cause() const {
+    return check_run(scenario_, history_, {.is_network_exact = true})
+        .violation_counts.contains("rank_order.false_cause");
+  }
+
   LinkSettings& link_ = scenario_.links[0].settings;
 };
 
@@ -95,13 +100,74 @@ TEST_F(CauseOracleTest, RefutesAnUnboundedClockErrorThatPacketsBound) {
   });
 }
 
+TEST_F(CauseOracleTest, RefutesAnUnboundedClockErrorBetweenReferencesDuringAPartition) {
+  for (Site& site : scenario_.sites) site.wall_clock_error_ms = 1;
+  scenario_.events = {{7, 20, Partition{{{{0}, {1}}}}}};
+  expect_true_only_with("unreachable", {"clock_error", "b"}, [&] { scenario_.sites[1].wall_clock_error_ms.reset(); });
+}
+
+TEST_F(CauseOracleTest, RefutesAClockErrorAfterOneWayChangesThatKeepTheDelays) {
+  const auto change_both_directions = [&](double LinkSettings::* field, double value) {
+    const LinkChange change{{{field, value}}};
+    scenario_.events = {{1, {}, SetLink{{0, 1}, change, true}}, {2, {}, SetLink{{1, 0}, change, true}}};
+  };
+  for (Site& site : scenario_.sites) site.wall_clock_error_ms = 1;
+  change_both_directions(&LinkSettings::loss_percent, 0.1);
+  expect_true_only_with("unreachable", {"clock_error", "b", "", 50ms},
+                        [&] { change_both_directions(&LinkSettings::delay_ms, 40); });
+}
+
+TEST_F(CauseOracleTest, RefutesBetweenCapturesIfOnlyAnUnrequestedCameraIsSlower) {
+  const auto halve_frame_rate = [&](const std::string& stream) {
+    std::erase_if(history_.frames, [&](const history::CapturedFrame& frame) {
+      return frame.stream == stream && frame.capture_time % (2 * kPeriod) != 0ms;
+    });
+  };
+  scenario_.sites[0].rig = {.sensor_fps = 10};
+  remove_frames("b/2", 80, kTickCount);
+  add_event(8s, history::StreamStatus{"b/2", false, "unsynchronized", {"between_captures", "b", "", 100ms}});
+  halve_frame_rate("a/0");
+  EXPECT_TRUE(has_false_cause());
+  halve_frame_rate("b/1");
+  EXPECT_FALSE(has_false_cause());
+}
+
+TEST_F(CauseOracleTest, RequiresSiteDownUnlessEveryGatewayOfTheViewersSiteIsDown) {
+  for (Site& site : scenario_.sites) site.gateway_count = 2;
+  remove_frames("b/2", 80, kTickCount);
+  add_event(8s, history::StreamStatus{"b/2", false, "unreachable", {"no_frames", "b", "a"}});
+  scenario_.events = {{7, 20, GatewayFault{1, 0}},
+                      {7, 20, GatewayFault{1, 1}},
+                      {7, 20, GatewayFault{0, 0}},
+                      {7, 20, GatewayFault{0, 0}}};
+  EXPECT_THAT(get_violation_kinds(), testing::Contains("rank_order.detail"));
+  scenario_.events.back().action = GatewayFault{0, 1};
+  EXPECT_THAT(get_violation_kinds(), testing::Not(testing::Contains("rank_order.detail")));
+}
+
+TEST_F(CauseOracleTest, RejectsBandwidthForAStoppedCameraUnlessADuplicatePublishes) {
+  remove_frames("b/2", 80, kTickCount);
+  refuse_stream(8s, "b/2", "bandwidth");
+  scenario_.events = {{7, 20, CameraFault{"b/2"}}, {7, 5, DuplicateCamera{"b/2"}}};
+  EXPECT_THAT(get_violation_kinds(), testing::Contains("rank_order.false_reason"));
+  scenario_.events.back().duration_s = 20;
+  EXPECT_THAT(get_violation_kinds(), testing::Not(testing::Contains("rank_order.false_reason")));
+}
+
+TEST_F(CauseOracleTest, RefutesLastingSilenceAlthoughNewViewsRepeatTheStream) {
+  for (uint64_t view_id = 2; view_id < 13; ++view_id)
+    add_event(7s + (view_id * 1s), history::ViewSent{view_id, ranking_});
+  remove_frames("b/2", 80, kTickCount);
+  add_event(8s, history::StreamStatus{"b/2", false, "unreachable", {"no_frames", "b", "a"}});
+  EXPECT_TRUE(has_false_cause());
+}
+
 TEST_F(CauseOracleTest, RefutesBetweenCapturesWithTooShortAPeriod) {
   scenario_.sites[0].rig = {.sensor_fps = 10};
   scenario_.events.push_back({.action = SetCamera{.stream = "a/0", .fps = 10.1}});
   remove_frames("b/2", 80, kTickCount);
   add_event(8s, history::StreamStatus{"b/2", false, "unsynchronized", {"between_captures", "b", "", 50ms}});
-  EXPECT_THAT(check_run(scenario_, history_, {.is_network_exact = true}).violation_counts,
-              testing::Contains(testing::Key("rank_order.false_cause")));
+  EXPECT_TRUE(has_false_cause());
 }
 
 TEST_F(CauseOracleTest, RejectsUnsynchronizedInAViewOfOneSiteWithoutATimeSource) {
@@ -147,10 +213,6 @@ TEST_F(CauseOracleTest, RefutesBetweenCaptures) {
 }
 
 TEST_F(CauseOracleTest, AcceptsBetweenCapturesInASlowSpaceOnlyBeforeTheFirstFrame) {
-  const auto has_false_cause = [this] {
-    return check_run(scenario_, history_, {.is_network_exact = true})
-        .violation_counts.contains("rank_order.false_cause");
-  };
   scenario_.stream.fps = 1;
   add_event(3s, history::StreamStatus{"b/2", false, "unsynchronized", {"between_captures", "b", "", 1s}});
   grant_stream(4s, "b/2");

@@ -237,6 +237,29 @@ TEST_F(RecoveryTest, IsNotRequiredOfAnUnservedViewWhoseCamerasAllPublishTooLateF
   EXPECT_THAT(get_violation_kinds(), IsEmpty());
 }
 
+// Without time sources, the round trip of 60 ms exceeds what the cameras leave of the deadline. The path alone does
+// not.
+class UnprovableRecoveryTest : public RecoveryTest {
+ protected:
+  UnprovableRecoveryTest() {
+    for (scenario::Site& site : scenario_.sites) site.wall_clock_error_ms.reset();
+    for (const std::string& stream : ranking_) delay_camera(5, stream, 240);
+  }
+};
+
+TEST_F(UnprovableRecoveryTest, IsRequiredOnlyOfAViewThatWasServed) {
+  crash_gateway("unreachable");
+  EXPECT_THAT(get_violation_kinds(), testing::Contains("view_change.recovery"));
+  remove_instants(47, 51);
+  EXPECT_THAT(get_violation_kinds(), IsEmpty());
+}
+
+TEST_F(UnprovableRecoveryTest, IsRequiredUnlessTheReasonIsUnreachable) {
+  crash_gateway("keyframe");
+  remove_instants(47, 51);
+  EXPECT_THAT(get_violation_kinds(), testing::Contains("view_change.recovery"));
+}
+
 TEST_F(RecoveryTest, IsRequiredDuringEveryEventThatIsNoOutage) {
   using namespace scenario;
   crash_gateway("unreachable");
