@@ -53,7 +53,7 @@ A viewer inside the studio was the control: the check found its hidden data in e
 | Other `AirSwitchTest`s | As strict. The check of sent bytes is gone, but the relay no longer discards off-air frames, so it counts each one that arrives |
 | The deleted `StartBarrierTest`s, `AirFileTest`s and two cases | They tested other sites' copies and stored refusals, which are gone. `ContactTest` covers what replaced them |
 | The replaced gateway's `StartBarrierTest`s | As strict as the design permits, which is weaker than 0.4.0: a replaced gateway that hears nobody serves guests again. `docs/privacy.md` states that limit |
-| The fault search | It ignores an `off` that exits with 0 while a source is silent, under `starts_off_air`. That is wider than the documented limit that it allows for. Seeds 1 to 500, of which 125 check the air, also pass without the exemption |
+| The fault search | It ignores an `off` that exits with 0 while a source is silent, under `starts_off_air`. That is wider than the documented limit that it allows for. Seeds 1 to 500, of which 125 check the air, also pass without the exemption. [It is now narrower](false-reasons.md#a-second-review-of-the-loosened-rules) |
 | `ImageCodecTest.EveryPrefixWithTheShape...` | Acceptable, but it is a bound that was raised to admit a change: 1.3 instead of 1.1 for 16 bytes, against a reported 1.22 |
 | `ImageCodecTest.AReducedImage...` | The widths follow the new rule, and the error bound is the same |
 | `FigureCamera.ItsPointsCoverTheDancer...` | Much looser than its predecessor, since the codec is lossy. The codec's own tests keep exact depths |

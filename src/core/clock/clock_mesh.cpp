@@ -300,12 +300,23 @@ std::optional<Duration> ClockMesh::estimate_reference_correction(const TimeRefer
 }
 
 std::map<SiteId, Duration> ClockMesh::compute_deadline_margins(const TimeReference& own_reference) const {
+  return compute_offset_margins(own_reference, IntervalLimit::kMaximum);
+}
+
+std::map<SiteId, Duration> ClockMesh::compute_delay_errors(const TimeReference& own_reference) const {
+  return compute_offset_margins(own_reference, IntervalLimit::kMinimum);
+}
+
+std::map<SiteId, Duration> ClockMesh::compute_offset_margins(const TimeReference& own_reference,
+                                                             IntervalLimit limit) const {
   std::map<SiteId, Duration> margins;
   const std::map<uint32_t, PeerClockBound> relayed_bounds = chain_relayed_bounds();
   for (const ClockSession& session : std::views::values(sessions_)) {
     if (!is_remote_with_report(session)) continue;
     // A larger margin may be that of a standby's session, and would refuse frames that the viewers can prove.
-    Duration margin = session.prove_offset(own_reference).maximum - session.get_corrected_offset();
+    const auto interval = session.prove_offset(own_reference);
+    const Duration offset = session.get_corrected_offset();
+    Duration margin = limit == IntervalLimit::kMaximum ? interval.maximum - offset : offset - interval.minimum;
     if (const auto relayed = relayed_bounds.find(session.get_report().clock_id); relayed != relayed_bounds.end())
       margin = std::min(margin, session.select_bound(relayed->second).error);
     Duration& least_margin = margins.try_emplace(session.get_site(), margin).first->second;

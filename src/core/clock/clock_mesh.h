@@ -56,10 +56,17 @@ class ClockMesh {
   [[nodiscard]] std::optional<Duration> estimate_reference_correction(const TimeReference& own_reference) const;
   // For each site, by how much a viewer takes a capture to be earlier than FrameInfo's time and error say.
   [[nodiscard]] std::map<SiteId, Duration> compute_deadline_margins(const TimeReference& own_reference) const;
+  // For each site, by how much a delay that this gateway measures from it may be too high.
+  [[nodiscard]] std::map<SiteId, Duration> compute_delay_errors(const TimeReference& own_reference) const;
   // What to add to a time that the peer's session has translated, to get the one that viewers compare.
   [[nodiscard]] Duration get_grid_correction(PeerId peer, const TimeReference& own_reference) const;
 
  private:
+  enum class IntervalLimit : uint8_t { kMinimum, kMaximum };
+
+  // For each site, the least distance from a session's offset to `limit` of its proved interval.
+  [[nodiscard]] std::map<SiteId, Duration> compute_offset_margins(const TimeReference& own_reference,
+                                                                  IntervalLimit limit) const;
   struct KnownReference {
     ReferenceDelays delays;
     TimePoint time;

@@ -17,9 +17,10 @@ constexpr uint8_t kMinHarmfulLossPercent = 5;
 // A quote states its spare rate without headers, so an idle uplink seems to be used by up to a quarter. Copies that
 // occupy it for less than a further quarter of a period do not explain a late frame.
 constexpr double kMinBusyUplinkShare = 0.5;
-constexpr Duration kLastQuoteLifetime = 10s;    // For about this long, its price keeps a site from asking again.
-constexpr Duration kRouteSendDelay = 100ms;     // For the neighbour's next update of the topology.
-constexpr Duration kRouteSettlingTime = 700ms;  // Two updates of the topology in a large space.
+constexpr Duration kLastQuoteLifetime = 10s;       // For about this long, its price keeps a site from asking again.
+constexpr Duration kCapacityRefusalLifetime = 4s;  // A sender's estimate follows its line within 5 s.
+constexpr Duration kRouteSendDelay = 100ms;        // For the neighbour's next update of the topology.
+constexpr Duration kRouteSettlingTime = 700ms;     // Two updates of the topology in a large space.
 
 RefusalDetail describe_silence(const SiteState& site, TimePoint now, const TreeNode& node) {
   const TimePoint start_time = std::max(node.subscription.get_meter().get_arrival_time(), node.request_start_time);
@@ -96,7 +97,7 @@ TrackStatus describe_excess_delay(const SiteState& site, const TreeNode& node, D
   return {StreamState::kUnreachable, explain_excess_delay(node.track.site, site.config.site,
                                                           {.publish_delay = publish_delay,
                                                            .route_delay = min_delay - publish_delay,
-                                                           .clock_margin = site.get_clock_margin(node.track.site)},
+                                                           .uncertainty = site.get_delay_uncertainty(node.track.site)},
                                                           limit)};
 }
 
@@ -173,10 +174,10 @@ std::optional<TrackStatus> find_tight_clock_margin(const SiteState& site, const 
 }  // namespace
 
 RefusalDetail explain_excess_delay(SiteId source, SiteId receiver, const MeasuredDelay& delay, Duration limit) {
-  const Duration uncertainty = delay.clock_margin > kAsymmetryMargin ? delay.clock_margin : 0us;
+  const Duration uncertainty = delay.uncertainty > kAsymmetryMargin ? delay.uncertainty : 0us;
   const Duration path_delay = std::max(delay.route_delay - uncertainty, 0us);
   if (uncertainty > 0us && delay.publish_delay + path_delay <= std::max(limit, uncertainty))
-    return RefusalDetail::make_clock_error(source, delay.clock_margin);
+    return RefusalDetail::make_clock_error(source, uncertainty);
   return RefusalDetail::make_excess_delay(source, receiver, delay.publish_delay, path_delay, limit);
 }
 
@@ -184,7 +185,10 @@ std::optional<TrackStatus> find_path_fault(const SiteState& site, const TreeNode
   const std::optional min_delay = get_min_delay(site, node.track.site, node.descriptor);
   if (!min_delay) return TrackStatus{StreamState::kUnreachable, describe_missing_route(site, node)};
   if (*min_delay <= node.demand.deadline_delay) return std::nullopt;
-  return describe_excess_delay(site, node, *min_delay, node.demand.deadline_delay);
+  // A recent increase may be a queue, so it counts only if the route was fast enough without it.
+  const Duration least_delay = *min_delay - get_route_delay_increase(site, node.track.site);
+  const Duration limit = node.demand.deadline_delay;
+  return describe_excess_delay(site, node, least_delay > limit ? least_delay : *min_delay, limit);
 }
 
 std::optional<TrackStatus> find_camera_fault(const TreeNode& node) {
@@ -257,6 +261,21 @@ TrackStatus explain_price(const SiteState& site, TimePoint now, const TreeNode& 
     detail = find_full_resource(site, node, node.track.site);
   if (!detail) detail = find_full_neighbor(site, node);
   return {StreamState::kNoBandwidth, detail.value_or(describe_silence(site, now, node))};
+}
+
+TrackStatus explain_silence(const SiteState& site, TimePoint now, const TreeNode& node, TrackStatus refusal) {
+  const SiteId last_hop = find_last_hop(site, node.track.site);
+  if (refusal.detail.cause != RefusalCause::kNoFrames || last_hop == SiteId::kNone ||
+      is_silent(site.neighbors.at(last_hop), kNever) || has_unsettled_route(site, now, node.track.site))
+    return refusal;
+  // A grant that delivers no frame does not disprove a lack of capacity, since the parent's estimate may be too high.
+  const JoinSearch& search = node.search;
+  const bool is_still_full = search.full_resource.site == last_hop &&
+                             now < search.full_resource_time + kCapacityRefusalLifetime &&
+                             node.subscription.get_meter().get_arrival_time() < search.full_resource_time;
+  refusal.detail =
+      find_full_resource(site, node, last_hop).value_or(is_still_full ? search.full_resource : refusal.detail);
+  return refusal;
 }
 
 TrackStatus diagnose_refusal(const SiteState& site, TimePoint now, const TreeNode& node, const Candidate* cheapest) {

@@ -8,10 +8,10 @@ namespace viewcast {
 struct MeasuredDelay {
   Duration publish_delay;
   Duration route_delay;
-  Duration clock_margin;
+  Duration uncertainty;  // Of route_delay.
 };
 
-// Why `delay` exceeds `limit`. Coarse time references make route_delay uncertain by clock_margin, and only the
+// Why `delay` exceeds `limit`. Coarse time references make route_delay uncertain, and only the
 // remainder proves that the path is too long.
 RefusalDetail explain_excess_delay(SiteId source, SiteId receiver, const MeasuredDelay& delay, Duration limit);
 
@@ -34,5 +34,9 @@ TrackStatus explain_price(const SiteState& site, TimePoint now, const TreeNode& 
 
 // `cheapest` is the candidate with the lowest min_bid, or null if there is none.
 TrackStatus diagnose_refusal(const SiteState& site, TimePoint now, const TreeNode& node, const Candidate* cheapest);
+
+// Returns `refusal`, with the full resource in place of `no_frames` if the last hop of a settled route is heard, and is
+// full by its quote or was so recently with no frame since.
+TrackStatus explain_silence(const SiteState& site, TimePoint now, const TreeNode& node, TrackStatus refusal);
 
 }  // namespace viewcast

@@ -376,6 +376,18 @@ Duration Forest::get_clock_margin(SiteId source) const {
   return implementation_->site_.get_clock_margin(source);
 }
 
+bool Forest::has_neighbor(SiteId site) const {
+  return implementation_->site_.neighbors.contains(site);
+}
+
+void Forest::set_delay_errors(std::map<SiteId, Duration> errors) {
+  implementation_->site_.delay_errors = std::move(errors);
+}
+
+Duration Forest::get_delay_uncertainty(SiteId source) const {
+  return implementation_->site_.get_delay_uncertainty(source);
+}
+
 Duration Forest::get_route_delay(SiteId source) const {
   return get_min_delay(implementation_->site_, source, {}).value_or(Duration());
 }
@@ -387,9 +399,7 @@ SiteId Forest::get_route_relay(SiteId source) const {
 }
 
 Duration Forest::get_route_delay_increase(SiteId source) const {
-  const auto& routes = implementation_->site_.routes;
-  const auto entry = routes.find(source);
-  return entry == routes.end() ? 0us : entry->second.route.delay - entry->second.least_delay;
+  return viewcast::get_route_delay_increase(implementation_->site_, source);
 }
 
 std::span<const TrackDescriptor> Forest::get_layers(StreamId stream) const {

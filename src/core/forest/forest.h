@@ -32,10 +32,15 @@ class Forest {
   // for the sources that source_margins lacks.
   void set_clock_margins(Duration margin, const std::map<SiteId, Duration>& source_margins);
   [[nodiscard]] Duration get_clock_margin(SiteId source) const;
+  // By how much the clocks may have raised the delay of each source's route. Only the details of refusals use it.
+  void set_delay_errors(std::map<SiteId, Duration> errors);
+  // By how much the delay of the source's route may be wrong in either direction.
+  [[nodiscard]] Duration get_delay_uncertainty(SiteId source) const;
   // Replaces ForestConfig::deadline.
   void set_deadline(Duration deadline);
   // The session to the neighbour's active gateway is new: all state is sent again. Grants and requests stay.
   void reset_neighbor_session(TimePoint now, SiteId neighbor);
+  [[nodiscard]] bool has_neighbor(SiteId site) const;
   // The neighbour has no connected active gateway.
   void remove_neighbor(SiteId neighbor);
   // Returns false if the message is malformed.

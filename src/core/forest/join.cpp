@@ -104,7 +104,11 @@ void wait_for_capacity(const SiteState& site, RequestIssuer& issuer, TimePoint n
   const Candidate* cheapest =
       candidates.empty() ? nullptr : &*std::ranges::min_element(candidates, {}, &Candidate::min_bid);
   const TrackStatus refusal = diagnose_refusal(site, now, node, cheapest);
-  node.subscription.report_refusal(now, refusal);
+  node.subscription.report_refusal(now, explain_silence(site, now, node, refusal));
+  if (is_capacity_cause(refusal.detail.cause)) {
+    node.search.full_resource = refusal.detail;
+    node.search.full_resource_time = now;
+  }
   node.search.min_bid = cheapest != nullptr ? cheapest->min_bid : kInfiniteCost;
   if (cheapest != nullptr) place_standing_request(site, issuer, now, node, candidates, refusal);
 }

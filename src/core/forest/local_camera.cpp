@@ -26,9 +26,10 @@ void LocalCamera::record_frame(TimePoint now, const FrameInfo& info, const Fores
   // After an interruption the camera sends its cached frames, whose age is no measure of its publish delay.
   const Duration period = std::max(meters_[0].get_descriptor().period, config.frame_period);
   if (now - std::ranges::max(frame_times_) > 2 * period) resumption_time_ = now;
+  constexpr Duration kMaxTransferTime = 8ms;  // From the camera to the gateway.
   const Duration age = now - info.capture_time;
-  const bool is_cached =
-      info.capture_time <= resumption_time_ && age > report_.publish_delay + (config.frame_period / 4);
+  const bool is_cached = info.capture_time <= resumption_time_ &&
+                         age > report_.publish_delay + std::min(config.frame_period / 4, kMaxTransferTime);
   const std::optional publish_delay = is_cached ? std::nullopt : std::optional(age);
   meters_.at(layer).record_frame(info, publish_delay, config.frame_period);
   if (omission_times_.at(layer) > frame_times_.at(layer) && now - frame_times_.at(layer) <= kMaxOmissionDuration) {

@@ -156,6 +156,9 @@ bool update_routes(SiteState& site, TimePoint now) {
         entry.change_time = previous.change_time;
         entry.route.price = previous.route.price;
       }
+      // A queue at the only relay changes the delay of a route, but does not replace it.
+      if (entry.last_hop == previous.last_hop && entry.route.hop_count == 2 && previous.route.hop_count == 2)
+        entry.change_time = previous.change_time;
       if (previous.least_delay < entry.route.delay && now < previous.least_delay_time + kMaxStandingQueueTime) {
         entry.least_delay = previous.least_delay;
         entry.least_delay_time = previous.least_delay_time;
@@ -200,6 +203,11 @@ std::optional<Duration> get_min_delay(const SiteState& site, SiteId source, cons
   const auto entry = site.routes.find(source);
   if (entry == site.routes.end()) return std::nullopt;
   return descriptor.publish_delay + entry->second.route.delay;
+}
+
+Duration get_route_delay_increase(const SiteState& site, SiteId source) {
+  const auto entry = site.routes.find(source);
+  return entry == site.routes.end() ? 0us : entry->second.route.delay - entry->second.least_delay;
 }
 
 bool is_silent(const Neighbor& neighbor, TimePoint now) {

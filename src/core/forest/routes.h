@@ -26,6 +26,8 @@ RoutesMessage make_routes_message(const SiteState& site, TimePoint now, SiteId r
 SiteId find_last_hop(const SiteState& site, SiteId source);
 // When the first byte of a frame can be here; nullopt without a route.
 std::optional<Duration> get_min_delay(const SiteState& site, SiteId source, const TrackDescriptor& descriptor);
+// By how much the delay of the route from `source` exceeds its least value of the last 2 s.
+Duration get_route_delay_increase(const SiteState& site, SiteId source);
 
 // Whether a neighbour that should be sending fast heartbeats is not heard.
 bool is_silent(const Neighbor& neighbor, TimePoint now);

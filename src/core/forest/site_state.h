@@ -67,7 +67,7 @@ struct Neighbor {
 struct RouteEntry {
   Route route;
   SiteId last_hop = SiteId::kNone;
-  TimePoint change_time;         // Of route.delay.
+  TimePoint change_time;         // Of route.delay, unless it is that of the same two hops.
   TimePoint hold_down_end_time;  // Until then, the route is not advertised.
   // The link from the source, if it is up and `route` avoids it. It is advertised to last_hop instead of `route`.
   std::optional<Route> direct_route;
@@ -96,6 +96,10 @@ struct SiteState {
     const auto margin = source_clock_margins.find(source);
     return margin != source_clock_margins.end() ? margin->second : clock_margin;
   }
+  [[nodiscard]] Duration get_delay_uncertainty(SiteId source) const {
+    const auto error = delay_errors.find(source);
+    return std::max(get_clock_margin(source), error != delay_errors.end() ? error->second : 0us);
+  }
   // By when a frame from `source` must be at the gateway for a viewer with `deadline`.
   [[nodiscard]] Duration get_arrival_limit(Duration deadline, SiteId source = SiteId::kNone) const {
     return deadline - get_clock_margin(source) - forest_parameters::kPlayoutMargin;
@@ -106,6 +110,7 @@ struct SiteState {
 
   Duration clock_margin = 10500us;
   std::map<SiteId, Duration> source_clock_margins;  // They replace clock_margin.
+  std::map<SiteId, Duration> delay_errors;          // As in Forest::set_delay_errors.
   bool is_uplink_offered = true;
   BitRate uplink_capacity;
   BitRate downlink_capacity;

@@ -62,6 +62,8 @@ struct JoinSearch {
   uint32_t attempt_count = 0;     // Requests since the track last flowed steadily or rose in value.
   float attempt_surplus = 0;
   TimePoint retry_time = kDistantPast;
+  RefusalDetail full_resource;                  // Of the last search that found a lack of capacity,
+  TimePoint full_resource_time = kDistantPast;  // and its time.
 };
 
 // What review_parent keeps between reviews.

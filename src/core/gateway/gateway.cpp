@@ -44,6 +44,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     parts_.time.advance(now);
     if (context_.is_serving() && margin_timer_.poll_expiry(now)) {
       context_.forest->set_clock_margins(parts_.time.get_deadline_margin(), parts_.time.get_deadline_margins());
+      context_.forest->set_delay_errors(parts_.time.compute_delay_errors());
     }
     follow_access(now);
     parts_.neighbors.advance(now);

@@ -34,7 +34,7 @@ std::optional<TrackStatus> find_excess_delay(SiteId source, const SiteLayer& lay
   return TrackStatus{
       StreamState::kUnreachable,
       publish_delay + proved_delay > deadline
-          ? explain_excess_delay(source, viewer.site, {publish_delay, proved_delay, layer.clock_margin}, deadline)
+          ? explain_excess_delay(source, viewer.site, {publish_delay, proved_delay, layer.delay_uncertainty}, deadline)
           : RefusalDetail::make_no_frames(source, viewer.site, 0s)};
 }
 

@@ -17,6 +17,7 @@ struct SiteLayer {
   Duration route_delay{};                       // Of the fastest path from the source.
   Duration route_delay_increase{};              // As in Forest.
   Duration clock_margin{};                      // By how much route_delay may be too low.
+  Duration delay_uncertainty{};                 // As in Forest.
   bool has_recent_source_frames = true;         // As in Forest.
 };
 

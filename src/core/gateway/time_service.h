@@ -34,6 +34,10 @@ class TimeService {
   // has a session, and their median for any other.
   [[nodiscard]] const std::map<SiteId, Duration>& get_deadline_margins() const { return deadline_margins_; }
   [[nodiscard]] Duration get_deadline_margin() const { return deadline_margin_; }
+  // As in ClockMesh.
+  [[nodiscard]] std::map<SiteId, Duration> compute_delay_errors() const {
+    return mesh_.compute_delay_errors(clock_.reference);
+  }
   // `peer` is a gateway.
   [[nodiscard]] Duration get_grid_correction(PeerId peer) const {
     return mesh_.get_grid_correction(peer, clock_.reference);

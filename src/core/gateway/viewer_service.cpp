@@ -27,6 +27,10 @@ constexpr Duration kPauseTimeout = 3s;
 constexpr Duration kSiteSilenceTimeout = 500ms;
 // A relay withdraws a route at most 1.3 s after its last packet from the source.
 constexpr Duration kMaxStaleRouteTime = 1500ms;
+// Even a standby sends a heartbeat within this time.
+constexpr Duration kMaxHeartbeatInterval = 1300ms;
+// From a view request until the Forest has judged its streams by its deadline.
+constexpr Duration kMaxDemandDelay = 100ms;
 
 bool is_near_rate(BitRate rate, BitRate other) {
   constexpr double kMaxRatio = 1.1;
@@ -362,9 +366,10 @@ void ViewerService::update_viewer(TimePoint now, PeerId peer, Viewer& viewer, co
                                            viewer.limit_causes[index]));
     if (status.detail.cause == RefusalCause::kSiteDown) site_down_times_[stream.site] = now;
     const auto previous = std::ranges::find(viewer.statuses, status.stream, &StreamStatus::stream);
-    // The Forest may not have seen this viewer's deadline yet. The next poll states the cause if it still holds.
-    if (previous == viewer.statuses.end() && status.detail.cause == RefusalCause::kPathTooLong &&
-        has_viewer_with_shorter_deadline(request))
+    // The Forest may not have seen this viewer's deadline yet. A later poll states the cause if it still holds.
+    const bool is_new_cause = previous == viewer.statuses.end() || previous->detail.cause != status.detail.cause;
+    if (is_new_cause && status.detail.cause == RefusalCause::kPathTooLong &&
+        now < viewer.request_time + kMaxDemandDelay && has_viewer_with_shorter_deadline(request))
       status.detail = RefusalDetail::make_no_frames(stream.site, context_.site, 0s);
     const bool was_refused = previous != viewer.statuses.end() && is_refusal(previous->state);
     if (is_refusal(status.state) && !was_refused && index < request.ranking.size()) ++viewer.refusal_count;
@@ -396,8 +401,10 @@ void ViewerService::update_subscriptions(TimePoint now, PeerId peer, const Viewe
 
 // The catalog of a site that is down stays as it was, and a relay that was cut off still offers its route to that site.
 bool ViewerService::has_recent_source_frames(TimePoint now, StreamId stream) const {
-  const bool may_be_down = site_down_times_.contains(stream.site) &&
-                           now >= context_.transport.find_last_receive_time(stream.site) + kSiteSilenceTimeout;
+  const Duration silence = now - context_.transport.find_last_receive_time(stream.site);
+  const bool has_lost_session = silence > kMaxHeartbeatInterval && silence < kMaxHeartbeatInterval + kMaxStaleRouteTime;
+  const bool may_be_down =
+      has_lost_session || (site_down_times_.contains(stream.site) && silence >= kSiteSilenceTimeout);
   return !may_be_down && context_.forest->has_recent_source_frames(stream);
 }
 
@@ -413,11 +420,17 @@ StreamStatus ViewerService::get_stream_status(TimePoint now, StreamId stream, co
     layer.status = {.state = forest.get_track_state(track), .detail = forest.get_refusal_detail(track)};
     const TrackHistory* history = monitor_.find_history(track);
     layer.has_recent_source_frames = has_recent_source_frames(now, stream);
-    if (stream.site != context_.site) layer.clock_margin = forest.get_clock_margin(stream.site);
+    if (stream.site != context_.site) {
+      layer.clock_margin = forest.get_clock_margin(stream.site);
+      layer.delay_uncertainty = forest.get_delay_uncertainty(stream.site);
+    }
     layer.route_delay = forest.get_route_delay(stream.site);
     layer.route_delay_increase = forest.get_route_delay_increase(stream.site);
     // A site that is heard is not down, though its path fails in one direction or a queue defers its new session.
-    if (layer.status.detail.cause == RefusalCause::kSiteDown &&
+    // Nor does a detour that replaces its link meanwhile show that the path is too long.
+    const RefusalCause cause = layer.status.detail.cause;
+    if ((cause == RefusalCause::kSiteDown ||
+         (cause == RefusalCause::kPathTooLong && !forest.has_neighbor(stream.site))) &&
         now < context_.transport.find_last_receive_time(stream.site) + kSiteSilenceTimeout) {
       layer.status.detail = RefusalDetail::make_no_frames(
           stream.site, context_.site,

@@ -117,8 +117,10 @@ RefusalDetail StatusReporter::diagnose_delay(TimePoint now) const {
   const CaptureTiming& timing = buffer_.get_last_timing();
   const Duration error = timing.capture_time - timing.earliest_time - get_last_hop_error(timing);
   const TrackBuffer& base = buffer_.get_base_track();
-  if (now < get_expiry_time(base.get_arrival_time()) && !buffer_.is_flowing(now) && error > kMaxUsualClockError &&
-      base.get_arrival_time() > buffer_.get_delivery_time() + kObservationLifetime &&
+  // Without its key frame, no frame of an inter-coded track is sent, although the gateway has them.
+  const bool has_frames_at_gateway = get_gateway_state() == StreamState::kFlowing && buffer_.awaits_keyframe();
+  if ((now < get_expiry_time(base.get_arrival_time()) || has_frames_at_gateway) && !buffer_.is_flowing(now) &&
+      error > kMaxUsualClockError && base.get_arrival_time() > buffer_.get_delivery_time() + kObservationLifetime &&
       base.get_latency() + (2 * error) > settings_.deadline)
     return RefusalDetail::make_clock_error(site, error);
   return describe_silence(now);

@@ -163,7 +163,8 @@ bool Acceptor::authenticate_initiator(TimePoint now, PendingHandshake& pending, 
       .credential = pending.handshake->get_peer_credential(),
       .cipher = std::move(cipher),
       .address = source,
-      .process_start_time = get_process_start_time(now, finish),
+      // `finish` may have waited for this process to resume, but the initiator already ran when its Hello arrived.
+      .process_start_time = std::min(get_process_start_time(now, finish), std::optional(pending.start_time)),
   });
   pending.handshake.reset();
   // An initiator that sends a notice opens no session.
