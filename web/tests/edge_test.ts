@@ -172,6 +172,40 @@ void describe("a public show", () => {
     await page.close();
   });
 
+  void test("the package names a refused ticket's fault, and reports not_permitted after a revocation", async () => {
+    const [id = "", link = ""] = createTicket();
+    const ticket = link.replace(/.*#token=/, "");
+    const page = await openPage(browser);
+    await page.goto(`${urls[0]}/healthz`);
+    // The body's text becomes the error of Viewer.connect, or the newest status of the stream.
+    const connectViewer = (token: string) =>
+      page.evaluate(`(async () => {
+        const { Viewer } = await import("/viewcast.js");
+        const showText = (text) => (document.body.textContent = text);
+        const onEvent = ({ type, state, reason, detail }) =>
+          type === "stream_status" && showText([state, reason, detail?.cause].join(" "));
+        const options = { urls: [location.origin], token: "${token}", connectTimeoutMs: ${token === ticket ? 10_000 : 1500} };
+        await Viewer.connect({ ...options, onEvent }).then((viewer) => viewer.setRanking(["home/0"]), showText);
+      })()`);
+    await connectViewer(ticket.slice(0, -5));
+    await waitForText(page, "body", /the ticket is incomplete/);
+    await connectViewer(ticket);
+    await waitForText(page, "body", /^granted/);
+
+    for (const [revokedId, expectedText] of [
+      [id, /^refused offline not_permitted$/],
+      ["", /^granted/],
+    ] as const) {
+      writeFileSync(`${directory}/revoked.txt`, `${revokedId}\n`);
+      runCommand(resolve(EXECUTABLE), "bundle space.toml");
+      edges[0]?.kill("SIGHUP");
+      await waitForText(page, "body", expectedText);
+    }
+    edges[0]?.kill("SIGKILL");
+    await waitForText(page, "body", /^refused unreachable site_down$/);
+    await page.close();
+  });
+
   void test("a spectator leaves an edge that has lost its parents", async () => {
     await startEdge(1);
     // With one edge running, the page cannot prefer the other.

@@ -40,5 +40,5 @@ void test("the example works in Vite's server and build, hides its token and sho
   }
   for (const gateway of ["home-0", "home-1"]) run.signalGateway(gateway, "SIGKILL");
   await page.reload();
-  await page.getByText(/No gateway answered/).waitFor();
+  await page.getByText(/No gateway or edge accepted the viewer/).waitFor();
 });

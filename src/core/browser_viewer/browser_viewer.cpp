@@ -67,11 +67,14 @@ BrowserViewer::Error BrowserViewer::receive_record(TimePoint now, PeerId socket,
   if (record.type == RecordType::kEnd && !record.content.empty()) {
     const SessionEndReason reason{record.content[0]};
     sockets_.on_end(socket, *session.hello, reason);
-    return format_end_reason(reason);
+    if (core_ && reason == SessionEndReason::kAccessEnded) core_->set_access_denied(true);
+    const ByteSpan text = record.content.subspan(1);
+    return text.empty() ? format_end_reason(reason) : std::string(text.begin(), text.end());
   }
   if (!session.is_added) {
     if (Error error = add_server(now, socket)) return error;
   }
+  core_->set_access_denied(false);
   switch (record.type) {
     case RecordType::kHeader:
       return receive_header(now, socket, record.content);

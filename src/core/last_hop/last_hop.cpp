@@ -431,10 +431,12 @@ std::vector<SessionStatus> LastHop::list_sessions(size_t max_count) const {
   return statuses;
 }
 
-ByteVector encode_session_refusal(const LastHopConfig& config, SessionEndReason reason) {
+ByteVector encode_session_refusal(const LastHopConfig& config, SessionEndReason reason, std::string_view text) {
+  ByteVector content(1 + text.size(), static_cast<uint8_t>(reason));
+  std::ranges::copy(text, content.begin() + 1);
   ByteVector message;
   append_hello(message, config);
-  append_record(message, RecordType::kEnd, std::array{static_cast<uint8_t>(reason)});
+  append_record(message, RecordType::kEnd, content);
   return message;
 }
 

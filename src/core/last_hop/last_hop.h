@@ -170,7 +170,7 @@ class LastHop {
 
 // The only message to a stream connection that open_session has refused. A page cannot read the HTTP status of a failed
 // WebSocket, so the host accepts the connection, writes this and closes it. The viewer then tries another of
-// config.site_urls.
-ByteVector encode_session_refusal(const LastHopConfig& config, SessionEndReason reason);
+// config.site_urls. It reports `text`, or format_end_reason(reason) if `text` is empty.
+ByteVector encode_session_refusal(const LastHopConfig& config, SessionEndReason reason, std::string_view text = {});
 
 }  // namespace viewcast

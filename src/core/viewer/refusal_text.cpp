@@ -81,7 +81,7 @@ std::string format_refusal_text(const RefusalDetail& detail, std::string site_na
     case RefusalCause::kOffAir:
       return site_name + " has taken the camera off the air";
     case RefusalCause::kNotPermitted:
-      return "the credential of this viewer excludes " + site_name + ", or has expired";
+      return "the credential or ticket of this viewer excludes " + site_name + ", or is no longer valid";
     case RefusalCause::kPhaseGap:
       return "the selected exposure of " + camera + " is " + delay + " away from one at " + peer_site_name;
     case RefusalCause::kBetweenCaptures:

@@ -80,6 +80,7 @@ class ViewerCore::Implementation {
   // For each gateway whose status has expired: from when its packets renew that status.
   std::map<PeerId, TimePoint> status_renewal_times_;
   bool is_site_down_ = true;
+  bool is_access_denied_ = false;
   PeerId followed_gateway_ = PeerId::kNone;
   bool are_stream_states_stale_ = false;
   bool is_request_stale_ = false;
@@ -209,7 +210,11 @@ void ViewerCore::Implementation::apply_stream_states(const ViewStatus* status) {
   const RefusalDetail no_gateway =
       is_site_down_ ? RefusalDetail::make_site_down(get_options().local_site) : RefusalDetail();
   for (const StreamId stream : playout_.list_live_streams()) {
-    if (status == nullptr) {
+    if (is_site_down_ && is_access_denied_) {
+      playout_.set_gateway_status(
+          now_,
+          {.stream = stream, .state = StreamState::kOffline, .detail = RefusalDetail::make_not_permitted(stream.site)});
+    } else if (status == nullptr) {
       playout_.set_gateway_status(now_, {.stream = stream, .detail = no_gateway});
     } else if (const auto entry = std::ranges::find(status->streams, stream, &StreamStatus::stream);
                entry != status->streams.end()) {
@@ -355,6 +360,11 @@ void ViewerCore::receive_frame(TimePoint now, const FrameInfo& info, ByteSpan by
 
 void ViewerCore::discard_frames(TimePoint now) {
   implementation_->playout_.start_playout(implementation_->clamp_time(now));
+}
+
+void ViewerCore::set_access_denied(bool is_denied) {
+  implementation_->are_stream_states_stale_ |=
+      std::exchange(implementation_->is_access_denied_, is_denied) != is_denied;
 }
 
 TimePoint ViewerCore::advance(TimePoint now) {

@@ -57,6 +57,9 @@ class ViewerCore {
   void receive_frame(TimePoint now, const FrameInfo& info, ByteSpan bytes, std::shared_ptr<const void> owner);
   // For a host whose clock has stood still, as in a suspension: no frame captured before `now` is delivered.
   void discard_frames(TimePoint now);
+  // For a host whose servers close the session of a viewer without access. While `is_denied` holds and no gateway
+  // answers, streams are refused with kNotPermitted instead of kSiteDown.
+  void set_access_denied(bool is_denied);
   // Returns the time of the next call.
   TimePoint advance(TimePoint now);
 

@@ -33,7 +33,7 @@ const char* format_end_reason(SessionEndReason reason) {
     case SessionEndReason::kUpstreamLost:
       return "the server has lost its connection to the studios";
     case SessionEndReason::kAccessEnded:
-      return "the viewer's access has expired or was revoked";
+      return "the viewer's credential or ticket is no longer valid";
     case SessionEndReason::kProtocolError:
       return "the server could not read a message, or the viewer's clock has stood still";
   }

@@ -36,7 +36,7 @@ enum class RecordType : uint8_t {
   kPacket,     // The size of a StreamCapture as one byte, the StreamCapture, and a DataPacket.
   kPadding,    // Measures the link.
   kMove,       // A current StreamHello. The edge serves the viewer until it has moved to another one.
-  kEnd,        // A SessionEndReason byte. The server then closes the connection.
+  kEnd,        // A SessionEndReason byte, and optionally a UTF-8 text. The server then closes the connection.
 };
 
 // Why a session is refused or ended.

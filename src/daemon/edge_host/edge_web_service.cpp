@@ -64,9 +64,9 @@ class EdgeWebService::Worker final : public HttpApplication {
     std::shared_ptr<TicketGate::Admission> admission;
     try {
       admission = service_.ticket_gate_.admit_spectator(read_wall_time(), request.token);
-    } catch (const InputError&) {
+    } catch (const InputError& error) {
       ++service_.refused_ticket_count_;
-      return hub_.refuse_session(SessionEndReason::kAccessEnded);
+      return hub_.refuse_session(SessionEndReason::kAccessEnded, error.what());
     }
     ViewerSessionConfig config{.address = request.client_address};
     if (const std::optional<Ticket>& ticket = admission->get_ticket()) {

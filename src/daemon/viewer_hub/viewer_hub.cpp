@@ -144,8 +144,8 @@ std::unique_ptr<WebSocketHandler> ViewerHub::open_session(ViewerSessionConfig co
   return std::make_unique<Session>(*this, id, needs_pings, std::move(notify), std::move(has_access));
 }
 
-std::unique_ptr<WebSocketHandler> ViewerHub::refuse_session(SessionEndReason reason) const {
-  return std::make_unique<RefusedSession>(encode_session_refusal(config_, reason));
+std::unique_ptr<WebSocketHandler> ViewerHub::refuse_session(SessionEndReason reason, std::string_view text) const {
+  return std::make_unique<RefusedSession>(encode_session_refusal(config_, reason, text));
 }
 
 void ViewerHub::add_posting(Posting posting) {

@@ -58,8 +58,9 @@ class ViewerHub {
   // If the hub is full or drains, the handler sends the reason and closes. `has_access` may be empty.
   std::unique_ptr<WebSocketHandler> open_session(ViewerSessionConfig config, WebSocketNotifier notify,
                                                  AccessCheck has_access);
-  // The handler sends `reason` and closes.
-  [[nodiscard]] std::unique_ptr<WebSocketHandler> refuse_session(SessionEndReason reason) const;
+  // The handler sends `reason` and `text`, as in encode_session_refusal, and closes.
+  [[nodiscard]] std::unique_ptr<WebSocketHandler> refuse_session(SessionEndReason reason,
+                                                                 std::string_view text = {}) const;
 
  private:
   class Session;

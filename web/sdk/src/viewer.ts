@@ -148,8 +148,9 @@ export class Viewer {
             .listServers()
             .map((server) => `${server.url}: ${server.lastError}`)
             .join("; ");
-          const hint = "Check the token, and the gateway's http.viewer_credential and http.allowed_origins.";
-          reject(new Error(`No gateway answered within ${timeoutMs} ms (${causes}). ${hint}`));
+          const hint =
+            "Check the token or ticket, the server's http.allowed_origins, and a gateway's http.viewer_credential.";
+          reject(new Error(`No gateway or edge accepted the viewer within ${timeoutMs} ms (${causes}). ${hint}`));
         },
         Math.min(timeoutMs, MAX_CONNECT_TIMEOUT_MS),
       );
