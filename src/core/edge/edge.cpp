@@ -72,7 +72,7 @@ class Edge::Implementation final : TransportListener, FeedSource {
   void send_requests(TimePoint now);
   void send_loads(TimePoint now);
   void receive_report(TimePoint now, const LastHopReport& report);
-  void request_keyframe(TimePoint now, TrackId track);
+  void request_keyframe(TimePoint now, const KeyframeRequest& request);
   void publish_input(TimePoint now, LastHopInput input);
   void send_child_state(TimePoint now, Topic topic, ByteVector value);
   void send_revocations(TimePoint now, PeerId peer);
@@ -118,8 +118,8 @@ class Edge::Implementation final : TransportListener, FeedSource {
 
   enum class Phase : uint8_t { kCreated, kRunning, kDraining, kStopped } phase_ = Phase::kCreated;
   std::map<PeerId, Role> peers_;
-  std::map<Topic, ByteVector> child_states_;  // What every fed child is sent.
-  std::map<TrackId, TimePoint> keyframe_request_times_;
+  std::map<Topic, ByteVector> child_states_;                              // What every fed child is sent.
+  std::map<std::pair<TrackId, bool>, TimePoint> keyframe_request_times_;  // By track and is_optional.
   std::vector<LastHopInput> inputs_;
   bool are_requests_stale_ = false;
   TimePoint selection_time_ = kDistantPast;  // Of the next call of update_upstream.
@@ -217,7 +217,7 @@ void Edge::Implementation::receive_report(TimePoint now, const LastHopReport& re
   const AudienceDemand& change = report.demand_change;
   demand_.add_viewer_demand(change);
   are_requests_stale_ |= !change.data_tracks.empty() || !change.data_patterns.empty();
-  for (const KeyframeRequest& request : report.keyframe_requests) request_keyframe(now, request.track);
+  for (const KeyframeRequest& request : report.keyframe_requests) request_keyframe(now, request);
   for (const DataRepairRequest& request : report.repair_requests) {
     transport_.send_event(now, parents_.get_active_peer(), Topic::kDataRepairRequest, encode_message(request),
                           /*is_redundant=*/false);
@@ -225,13 +225,14 @@ void Edge::Implementation::receive_report(TimePoint now, const LastHopReport& re
 }
 
 // The origin decides whether the audience may cause a key frame.
-void Edge::Implementation::request_keyframe(TimePoint now, TrackId track) {
-  if (track.layer >= mirror_.get_status(track.get_stream()).layers.size()) return;
+void Edge::Implementation::request_keyframe(TimePoint now, const KeyframeRequest& request) {
+  if (request.track.layer >= mirror_.get_status(request.track.get_stream()).layers.size()) return;
   std::erase_if(keyframe_request_times_,
                 [now](const auto& entry) { return now >= entry.second + kKeyframeRequestInterval; });
-  if (!keyframe_request_times_.try_emplace(track, now).second) return;
+  if (!keyframe_request_times_.try_emplace({request.track, request.is_optional}, now).second) return;
   transport_.send_event(now, parents_.get_active_peer(), Topic::kKeyframeRequest,
-                        encode_message(KeyframeRequest{.track = track}), /*is_redundant=*/false);
+                        encode_message(KeyframeRequest{.track = request.track, .is_optional = request.is_optional}),
+                        /*is_redundant=*/false);
 }
 
 void Edge::Implementation::publish_input(TimePoint now, LastHopInput input) {
@@ -333,7 +334,7 @@ bool Edge::Implementation::receive_from_child(TimePoint now, PeerId peer, Topic 
     return data_.receive_child_request(peer, message);
   }
   if (const auto request = topic == Topic::kKeyframeRequest ? decode_message<KeyframeRequest>(message) : std::nullopt) {
-    if (feed_.is_sent(peer, request->track)) request_keyframe(now, request->track);
+    if (feed_.is_sent(peer, request->track)) request_keyframe(now, *request);
     return true;
   }
   auto request = topic == Topic::kDataRepairRequest ? parse_repair_request(message) : std::nullopt;

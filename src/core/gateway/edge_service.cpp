@@ -13,6 +13,8 @@ constexpr size_t kMaxRelayEdgeCount = 16;
 // without layer 0.
 constexpr Duration kBaseKeyframeInterval = 1s;
 constexpr Duration kUpperKeyframeInterval = 2500ms;
+// Longer than the interval at which an edge repeats a request.
+constexpr Duration kJointRequestLifetime = 500ms;
 // As KeyframeRequest::weight, whatever the size of the audience.
 constexpr float kKeyframeWeight = 0.1F;
 // Longer than the heartbeat interval of an idle link.
@@ -40,19 +42,24 @@ bool EdgeService::receive_message(TimePoint now, PeerId peer, Topic topic, ByteS
     if (!feed_.receive_loads(peer, bytes)) ++context_.rejections.malformed_message_count;
   } else if (is_edge && topic == Topic::kKeyframeRequest) {
     const auto request = context_.parse_message<KeyframeRequest>(bytes);
-    if (request) receive_keyframe_request(now, peer, request->track);
+    if (request) receive_keyframe_request(now, peer, *request);
   } else {
     ++context_.rejections.unauthorized_message_count;
   }
   return true;
 }
 
-void EdgeService::receive_keyframe_request(TimePoint now, PeerId peer, TrackId track) {
+void EdgeService::receive_keyframe_request(TimePoint now, PeerId peer, const KeyframeRequest& request) {
+  const TrackId track = request.track;
   if (!context_.is_serving() || !feed_.is_sent(peer, track)) return;
+  std::erase_if(joint_request_times_, [now](const auto& entry) { return now >= entry.second + kJointRequestLifetime; });
+  if (track.layer > 0 && !request.is_optional) joint_request_times_[track] = now;
   const TrackHistory* history = monitor_.find_history(track);
   const Duration interval = track.layer == 0 ? kBaseKeyframeInterval : kUpperKeyframeInterval;
   if (history != nullptr && now < history->newest_keyframe.capture_time + interval) return;
-  keyframes_.add_waiting_edge(now, peer, track, kKeyframeWeight);
+  keyframes_.add_waiting_edge(
+      now, peer, track, kKeyframeWeight,
+      joint_request_times_.contains(track) ? KeyframeRequestKind::kJoint : KeyframeRequestKind::kPlain);
 }
 
 void EdgeService::update_demand(TimePoint now) {

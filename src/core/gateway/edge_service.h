@@ -5,6 +5,8 @@
 // cause a key frame only for a track that has had none for a while.
 #pragma once
 
+#include <map>
+
 #include "core/edge_feed/edge_feed.h"
 #include "core/gateway/viewer_service.h"
 #include "core/keyframes/keyframe_router.h"
@@ -35,13 +37,16 @@ class EdgeService : private FeedSource {
   [[nodiscard]] bool may_send(PeerId child, const FrameInfo& info) const override;
   [[nodiscard]] FeedUplink measure_uplink() const override;
 
-  void receive_keyframe_request(TimePoint now, PeerId peer, TrackId track);
+  void receive_keyframe_request(TimePoint now, PeerId peer, const KeyframeRequest& request);
   [[nodiscard]] bool hears_other_site(TimePoint now) const;
 
   GatewayContext& context_;
   const ViewerService& viewers_;
   const TrackMonitor& monitor_;
   KeyframeRouter& keyframes_;
+  // When a spectator of whole frames last requested each upper layer. It can start only at a key frame of all layers,
+  // so the one key frame of an interval must be such a frame, whichever spectator's request causes it.
+  std::map<TrackId, TimePoint> joint_request_times_;
   EdgeFeed feed_;
   uint64_t demand_term_ = 0;  // Of the Forest that has the demand.
   bool is_isolated_ = false;

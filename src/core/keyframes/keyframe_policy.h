@@ -22,8 +22,11 @@ class KeyframeDemand {
 
   void add_waiter(float weight, bool is_optional, Duration wait_time);
 
-  // Whether all that wait show lower layers meanwhile.
-  [[nodiscard]] bool is_optional() const { return is_optional_; }
+  // Changes what the camera is asked for, and not when.
+  void require_all_layers() { requires_all_layers_ = true; }
+
+  // Whether a key frame of this layer alone serves all that wait.
+  [[nodiscard]] bool is_one_layer_sufficient() const { return is_optional_ && !requires_all_layers_; }
   // So far, and in the near future if the camera is not asked.
   [[nodiscard]] double get_expected_loss() const { return expected_loss_; }
   // `periodic_wait_time` is the time until the camera's own next key frame, if that is known.
@@ -35,6 +38,7 @@ class KeyframeDemand {
   double expected_loss_ = 0;
   bool is_optional_ = true;
   bool is_urgent_ = false;
+  bool requires_all_layers_ = false;
 };
 
 }  // namespace viewcast

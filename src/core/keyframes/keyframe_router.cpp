@@ -66,8 +66,8 @@ void KeyframeRouter::receive_request(TimePoint now, PeerId peer, ByteSpan bytes)
   const auto request = context_.parse_message<KeyframeRequest>(bytes);
   if (!request || request->track.layer >= kMaxLayerCount || !context_.forest) return;
   if (context_.peers.at(peer).kind == PeerKind::kViewer) {
-    return request->is_predicted ? request_for_prediction(now, peer, *request)
-                                 : request_for_viewer(now, peer, *request);
+    return request->kind == KeyframeRequestKind::kPredicted ? request_for_prediction(now, peer, *request)
+                                                            : request_for_viewer(now, peer, *request);
   }
   add_waiter(now, peer, *request, get_repeat_interval(peer) + context_.frame_period);
 }
@@ -92,7 +92,8 @@ bool KeyframeRouter::is_keyframe_in_flight(TimePoint now, PeerId peer, const Key
   const TrackHistory* history = monitor_.find_history(request.track);
   if (history == nullptr) return false;
   // A site's viewer of whole frames starts only at a key frame of all layers.
-  if (!request.is_optional && context_.peers.contains(peer) && context_.peers.at(peer).kind != PeerKind::kViewer &&
+  if ((!request.is_optional || request.kind == KeyframeRequestKind::kJoint) && context_.peers.contains(peer) &&
+      context_.peers.at(peer).kind != PeerKind::kViewer &&
       !is_keyframe_of_lower_layers(request.track, history->newest_keyframe.frame_number))
     return false;
   const Duration age = now - history->newest_keyframe.capture_time;
@@ -125,12 +126,15 @@ void KeyframeRouter::add_waiting_site(TimePoint now, TrackId track, SiteId site,
   const auto pending = pending_tracks_.find(track);
   if (pending != pending_tracks_.end() && pending->second.waiters.contains(peer)) {
     request.is_optional = pending->second.waiters.at(peer).request.is_optional;
+    request.kind = pending->second.waiters.at(peer).request.kind;
   }
   if (Waiter* waiter = add_waiter(now, peer, request, 2 * context_.frame_period)) waiter->is_in_tree = true;
 }
 
-void KeyframeRouter::add_waiting_edge(TimePoint now, PeerId peer, TrackId track, float weight) {
-  add_waiter(now, peer, {track, find_newest_frame_number(track), weight, /*is_optional=*/true}, kViewerRequestLifetime);
+void KeyframeRouter::add_waiting_edge(TimePoint now, PeerId peer, TrackId track, float weight,
+                                      KeyframeRequestKind kind) {
+  add_waiter(now, peer, {track, find_newest_frame_number(track), weight, /*is_optional=*/true, kind},
+             kViewerRequestLifetime);
 }
 
 void KeyframeRouter::add_waiting_children(TimePoint now, TrackId track) {
@@ -195,7 +199,7 @@ bool KeyframeRouter::refresh_waiter(TimePoint now, PeerId peer, Waiter& waiter) 
   if (entry->second.kind != PeerKind::kViewer)
     return !context_.forest->is_awaiting_admission(waiter.request.track, entry->second.site);
   KeyframeRequest& request = waiter.request;
-  if (request.is_predicted)
+  if (request.kind == KeyframeRequestKind::kPredicted)
     return context_.access->may_send(peer, request.track.site, request.track.camera_index, now, /*is_private=*/false);
   const ViewerForwarder::Subscribers& subscribers = viewers_.get_subscribers(request.track.get_stream());
   if (!subscribers.contains(peer)) return false;
@@ -220,6 +224,7 @@ KeyframeDemand KeyframeRouter::sum_demand(TimePoint now, TrackId track, const Pe
         answers == answered_requests_.end() ? 0 : answers->second.count.get_backlog(now) / kAnswerMemory;
     demand.add_waiter(std::ldexp(waiter.request.weight, -static_cast<int>(failure_count)), waiter.request.is_optional,
                       now - waiter.start_time);
+    if (waiter.request.kind == KeyframeRequestKind::kJoint) demand.require_all_layers();
   }
   return demand;
 }
@@ -235,6 +240,7 @@ void KeyframeRouter::request_from_upstream(TimePoint now, TrackId track, Pending
     if (!merged.newest_frame_number) merged.newest_frame_number = waiter.request.newest_frame_number;
     merged.weight += waiter.request.weight;
     merged.is_optional &= waiter.request.is_optional;
+    if (waiter.request.kind == KeyframeRequestKind::kJoint) merged.kind = KeyframeRequestKind::kJoint;
   }
   context_.transport.send_event(now, peer, Topic::kKeyframeRequest, encode_message(merged));
   pending.repeat_time = now + get_repeat_interval(peer);

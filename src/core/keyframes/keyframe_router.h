@@ -39,7 +39,7 @@ class KeyframeRouter {
   // `site` gets no frame of `track` before a key frame, which costs `weight` per frame. Repeat it for each such frame.
   void add_waiting_site(TimePoint now, TrackId track, SiteId site, float weight);
   // Spectators below the edge `peer` wait for a key frame of `track`, which costs `weight` per frame.
-  void add_waiting_edge(TimePoint now, PeerId peer, TrackId track, float weight);
+  void add_waiting_edge(TimePoint now, PeerId peer, TrackId track, float weight, KeyframeRequestKind kind);
   // Call it for each frame as soon as it starts to arrive.
   void record_frame(const FrameInfo& info);
   // Call it after the Forest advances.

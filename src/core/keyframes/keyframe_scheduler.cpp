@@ -97,7 +97,7 @@ void KeyframeScheduler::request_keyframes(TimePoint now, const std::map<TrackId,
   for (const auto& [id, demand] : candidates) {
     const Track& track = tracks_.at(id);
     if (track.request_frame_number) {
-      if (now >= track.repeat_time) request_from_camera(now, id, demand.is_optional());
+      if (now >= track.repeat_time) request_from_camera(now, id, demand.is_one_layer_sufficient());
       continue;
     }
     const std::optional<uint32_t> frame_count = track.count_frames_before_keyframe();
@@ -117,7 +117,7 @@ void KeyframeScheduler::request_keyframes(TimePoint now, const std::map<TrackId,
     if (added_cost > demand.get_expected_loss() || !demand.is_request_due(tree_cost + added_cost, wait_time)) continue;
     load.queues.apply_addition(queues);
     load.request_forecasts.clear();
-    request_from_camera(now, id, demand.is_optional());
+    request_from_camera(now, id, demand.is_one_layer_sufficient());
   }
 }
 

@@ -93,6 +93,7 @@ class LastHop::Implementation {
     if (session.link.budget.advance(now, session.link_demand, may_probe)) context_.mark_view_stale(session);
     if (session.link.budget.is_probing()) context_.mark_session_due(session);
     if (!session.request) return;
+    input_.poll_keyframe_waits(session);
     // The application may have stopped giving poses in mid-motion.
     const bool is_expectation_old =
         !session.request->expected.empty() && now > session.request_time + kExpectedWeightLifetime;

@@ -8,7 +8,7 @@ void LastHopContext::request_keyframe(const KeyframeRequest& request) {
   if (!merged->newest_frame_number) merged->newest_frame_number = request.newest_frame_number;
   merged->weight += request.weight;
   merged->is_optional &= request.is_optional;
-  merged->is_predicted &= request.is_predicted;
+  if (request.kind != KeyframeRequestKind::kPredicted) merged->kind = request.kind;
 }
 
 }  // namespace viewcast

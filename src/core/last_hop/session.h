@@ -15,6 +15,7 @@ namespace viewcast {
 struct TrackCursor {
   uint64_t next_index = 0;  // Into the track's FrameLog.
   bool awaits_keyframe = true;
+  bool has_stated_wait = false;  // The viewer's status says that the layer waits for a key frame.
 };
 
 // One ranked or retained stream of a view.

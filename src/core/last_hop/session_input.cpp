@@ -92,9 +92,26 @@ bool SessionInput::receive_control(TimePoint now, ViewerSession& session, Topic 
 }
 
 // The session's own view sets the weight, whatever the viewer sends.
+void SessionInput::poll_keyframe_waits(ViewerSession& session) {
+  for (ViewEntry& entry : session.entries) {
+    const StreamStatus& status = entry.source->status;
+    for (size_t layer = 0; layer < std::min<size_t>(entry.layer_count, status.layers.size()); ++layer) {
+      TrackCursor& cursor = entry.cursors.at(layer);
+      const LayerStatus& upstream = status.layers[layer];
+      const bool is_waiting =
+          cursor.awaits_keyframe && upstream.descriptor.is_inter_coded && upstream.state == StreamState::kFlowing;
+      if (std::exchange(cursor.has_stated_wait, is_waiting) != is_waiting) {
+        context_.mark_view_stale(session);
+      } else if (is_waiting && layer == 0) {
+        receive_keyframe_request(session, {.track = make_track_id(status.stream, 0)});
+      }
+    }
+  }
+}
+
 void SessionInput::receive_keyframe_request(const ViewerSession& session, KeyframeRequest request) {
   const StreamId stream = request.track.get_stream();
-  if (request.is_predicted) {
+  if (request.kind == KeyframeRequestKind::kPredicted) {
     if (!context_.sources.streams.contains(stream) || !session.is_permitted(stream.site) ||
         (context_.is_private(stream) && !session.is_inside()))
       return;

@@ -24,6 +24,10 @@ class SessionInput {
   [[nodiscard]] AddressLocation locate_session(const ViewerSessionConfig& config) const;
   void update_location(TimePoint now, ViewerSession& session);
   void set_paused(ViewerSession& session, bool is_paused);
+  // A session is sent no frame of a layer that awaits a key frame, so its viewer cannot tell that from a failed path.
+  // This puts the wait into its status, and requests a key frame of layer 0 for it. The viewer itself requests those of
+  // upper layers while layer 0 flows.
+  void poll_keyframe_waits(ViewerSession& session);
 
  private:
   bool receive_record(TimePoint now, ViewerSession& session, const WireRecord& record);

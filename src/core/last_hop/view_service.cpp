@@ -217,6 +217,9 @@ LayerStatus ViewService::restrict_layer(TimePoint now, const ViewerSession& sess
   if (layer >= entry.egress_limit) return refuse_layer(StreamState::kNoBandwidth, egress_refusal_);
   if (layer >= entry.cpu_limit)
     return refuse_layer(StreamState::kNoBandwidth, RefusalDetail::make_cpu_full(context_.site));
+  if (layer < entry.layer_count && entry.cursors.at(layer).has_stated_wait && status.state == StreamState::kFlowing &&
+      status.detail.cause == RefusalCause::kNone)
+    status.detail = RefusalDetail::make_keyframe_wait(upstream.stream.site);
   return status;
 }
 

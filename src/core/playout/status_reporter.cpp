@@ -80,6 +80,11 @@ Refusal StatusReporter::diagnose_path(TimePoint now) const {
   }
   // The gateway may know why frames are missing without refusing the stream.
   const RefusalCause cause = gateway_detail_.cause;
+  if (cause == RefusalCause::kKeyframeWait) {
+    const RefusalDetail detail = diagnose_delay(now);
+    if (detail.cause == RefusalCause::kNoFrames) return {.reason = RefusalReason::kKeyframe};
+    return {RefusalReason::kUnreachable, detail};
+  }
   const bool has_evidence = cause != RefusalCause::kNone && cause != RefusalCause::kNoFrames;
   return {.reason = is_capacity_cause(cause) ? RefusalReason::kBandwidth : RefusalReason::kUnreachable,
           .detail = has_evidence ? gateway_detail_ : diagnose_delay(now)};

@@ -281,7 +281,8 @@ void ViewerCore::Implementation::drop_expired_frames() {
 void ViewerCore::Implementation::request_keyframes(PeerId gateway) {
   if (!poll_monitor_.is_polling_steady(now_)) return;
   for (const auto& [stream, weight] : source_.take_imminent_streams()) {
-    const KeyframeRequest request{.track = make_track_id(stream, 0), .weight = weight, .is_predicted = true};
+    const KeyframeRequest request{
+        .track = make_track_id(stream, 0), .weight = weight, .kind = KeyframeRequestKind::kPredicted};
     channel_.send_event(now_, gateway, Topic::kKeyframeRequest, encode_message(request));
   }
   std::erase_if(keyframe_request_times_,

@@ -9,6 +9,16 @@
 
 namespace viewcast {
 
+enum class KeyframeRequestKind : uint8_t {
+  kPlain,
+  // From a viewer that is about to rank the stream with `weight`. It stands for each of the stream's inter-coded
+  // layers.
+  kPredicted,
+  // For an audience that needs a key frame of all layers at once. A request that is not optional gets one too, but soon
+  // outweighs the studios' own frames.
+  kJoint,
+};
+
 struct KeyframeRequest {
   TrackId track;
   // The newest frame that the requester has seen, if the track reaches it. A later key frame is already on its way
@@ -18,13 +28,11 @@ struct KeyframeRequest {
   // they lack. A gateway sets this and is_optional for its own viewers, whatever they send.
   float weight = 0;
   bool is_optional = false;  // All those viewers show lower layers meanwhile.
-  // From a viewer that is about to rank the stream with `weight`. It stands for each of the stream's inter-coded
-  // layers.
-  bool is_predicted = false;
+  KeyframeRequestKind kind = KeyframeRequestKind::kPlain;
 
   static constexpr bool kIsCompact = true;
   static auto tie_fields(auto& self) {
-    return std::tie(self.track, self.newest_frame_number, self.weight, self.is_optional, self.is_predicted);
+    return std::tie(self.track, self.newest_frame_number, self.weight, self.is_optional, self.kind);
   }
 };
 

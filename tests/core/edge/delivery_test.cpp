@@ -123,5 +123,31 @@ TEST(EdgeDelivery, ASpectatorStartsInterCodedLayersWithoutPeriodicKeyframes) {
   EXPECT_GT(run.finish_audience_run().audience_scores->view_quality, 0.97);
 }
 
+// The origin limits each layer's key frames separately, and such a viewer can start only at a key frame of all layers.
+TEST(EdgeDelivery, ASpectatorOfWholeFramesStartsInterCodedLayersWithinTheKeyframeLimitAndIsToldWhyItWaits) {
+  for (const double join_time_s : {1.2, 1.5, 2.0, 2.4}) {
+    Scenario scenario = make_show_scenario(1);
+    scenario.duration_s = 6;
+    scenario.stream.layers = {{.mbps = 0.3, .utility = 0.5, .keyframe_interval = 10000, .keyframe_size_ratio = 2},
+                              {.mbps = 1.2, .keyframe_interval = 10000, .keyframe_size_ratio = 2}};
+    scenario::Viewer& viewer = add_spectator(scenario, kEdgeSiteIndex, {"b/0"});
+    viewer.accepts_partial_frames = false;
+    viewer.rankings.push_back({join_time_s, {"a/0"}});
+    AudienceRun run(scenario);
+    run.finish_audience_run();
+    Duration start_time = 1h;
+    const history::RunHistory history = run.simulation.collect_history();
+    for (const history::ViewerEvent& event : history.viewers.at(viewer.name)) {
+      const auto* instant = std::get_if<history::Instant>(&event.detail);
+      if (instant != nullptr && instant->frames.at(0).stream == "a/0") start_time = std::min(start_time, event.time);
+      const auto* status = std::get_if<history::StreamStatus>(&event.detail);
+      if (status != nullptr && status->stream == "a/0" && !status->is_granted) {
+        EXPECT_EQ(status->reason, "keyframe") << join_time_s;
+      }
+    }
+    EXPECT_LT(to_seconds(start_time), join_time_s + 3) << join_time_s;
+  }
+}
+
 }  // namespace
 }  // namespace viewcast::edge_test

@@ -267,7 +267,9 @@ TEST_F(ClientServiceTest, APredictedRequestIsNotSatisfiedByACachedKeyframe) {
   publish_frames(1);
   publish_frames(2, false);
   for (const bool is_predicted : {false, true}) {
-    const KeyframeRequest request{.track = make_track_id(stream, 0), .weight = 1, .is_predicted = is_predicted};
+    const KeyframeRequest request{.track = make_track_id(stream, 0),
+                                  .weight = 1,
+                                  .kind = is_predicted ? KeyframeRequestKind::kPredicted : KeyframeRequestKind::kPlain};
     viewer.transport.send_event(viewer.get_time(), viewer.gateway, Topic::kKeyframeRequest, encode_message(request));
     network.run_for(10ms);
     EXPECT_EQ(camera.message_counts[Topic::kKeyframeRequest], is_predicted ? 1 : 0);

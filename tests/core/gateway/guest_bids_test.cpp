@@ -42,7 +42,8 @@ TEST(GuestBids, APredictedKeyframeRequestNeedsPermission) {
     network.run_for(67ms);
   }
   for (ScriptedPeer* viewer : {&guest, &member}) {
-    const KeyframeRequest request{.track = make_track_id(stream, 0), .weight = 1, .is_predicted = true};
+    const KeyframeRequest request{
+        .track = make_track_id(stream, 0), .weight = 1, .kind = KeyframeRequestKind::kPredicted};
     viewer->transport.send_event(viewer->get_time(), viewer->gateway, Topic::kKeyframeRequest, encode_message(request));
     network.run_for(10ms);
     EXPECT_EQ(camera.message_counts[Topic::kKeyframeRequest], viewer == &member ? 1 : 0);

@@ -101,6 +101,19 @@ TEST(LastHop, AnInterCodedLayerStartsAtARequestedKeyFrame) {
   EXPECT_EQ(show.keyframe_request_count, 0);
 }
 
+// The LastHop withholds the dependent frames, so the viewer cannot tell this wait from a failed path.
+TEST(LastHop, KeepsRequestingAKeyFrameAndTellsTheViewerThatItWaits) {
+  Show show({.cameras = {{.layer_sizes = {5000}, .keyframe_size = 20000, .answers_requests = false}}});
+  show.run_for(1400ms);  // The next periodic key frame is 1.5 s away.
+  const ShowViewer& viewer = show.add_viewer();
+  show.run_for(1s);
+  ASSERT_EQ(viewer.counts.instant_count, 0);
+  EXPECT_THAT(viewer.refusal_reasons, ElementsAre(RefusalReason::kKeyframe));
+  show.options.cameras[0].answers_requests = true;
+  show.run_for(300ms);
+  EXPECT_GE(viewer.counts.instant_count, 1);
+}
+
 TEST(LastHop, ASilentViewerLosesItsDemandAndIsSentLittleUntilItReads) {
   LinkOptions link;
   link.get_read_time = [](Duration time) { return time > 2s && time < 12s ? 12s : time; };

@@ -57,19 +57,32 @@ void ShowViewer::advance(Duration time, LastHop& last_hop) {
   }
   browser_.advance(now);
   while (const auto event = core->poll_event(now)) record_event(now, *event);
-  while (has_subscribed_ && browser_.get_subscriber().poll_message(now)) ++counts.audio_count;
+  while (has_subscribed_) {
+    const auto message = browser_.get_subscriber().poll_message(now);
+    if (!message) break;
+    ++counts.audio_count;
+    counts.skipped_audio_count += record_sequence(message->descriptor.name, message->message.sequence);
+  }
   next_time_ = browser_.advance(now);
+}
+
+uint64_t ShowViewer::record_sequence(const std::string& name, uint64_t sequence) {
+  const auto [entry, is_first] = last_sequences_.try_emplace(name, sequence);
+  return is_first ? 0 : sequence - std::exchange(entry->second, sequence) - 1;
 }
 
 void ShowViewer::record_event(TimePoint now, const ViewerEvent& event) {
   if (event.type == ViewerEvent::Type::kStreamStatus) {
     causes_[event.stream.camera_index] = event.detail.cause;
+    if (event.reason != RefusalReason::kNone) refusal_reasons.insert(event.reason);
   }
   if (event.type != ViewerEvent::Type::kInstant) return;
   ++counts.instant_count;
   std::vector<StreamId> streams;
   for (const PlayoutFrame& frame : event.frames) {
     streams.push_back(frame.stream);
+    counts.skipped_frame_counts[frame.stream.camera_index] +=
+        record_sequence(browser_.get_core()->get_stream_name(frame.stream), frame.sequence);
     for (size_t layer = 0; layer < frame.get_layer_count(); ++layer)
       ++counts.frames[frame.stream.camera_index].at(layer);
     counts.max_latency = std::max(counts.max_latency, now - frame.capture_time);
@@ -137,7 +150,8 @@ void Show::publish_frames() {
     const TimePoint capture_time(time_ - camera.delay);
     const auto number = static_cast<uint32_t>(capture_time.time_since_epoch() / kPeriod);
     const auto layer_count = static_cast<uint8_t>(camera.layer_sizes.size());
-    const bool has_keyframe = keyframe_cameras_.erase(index) > 0 || number % kKeyframeInterval == 0;
+    const bool has_keyframe =
+        (keyframe_cameras_.erase(index) > 0 && camera.answers_requests) || number % kKeyframeInterval == 0;
     const bool is_dependent = camera.keyframe_size > 0 && !has_keyframe;
     const FrameEnvelope envelope{
         .epoch = 1,

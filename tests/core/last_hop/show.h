@@ -19,6 +19,7 @@ struct CameraOptions {
   Duration delay = 20ms;     // From capture to the LastHop.
   size_t keyframe_size = 0;  // Unless 0, the last layer is inter-coded, with one key frame in 30 or on request.
   bool is_private = false;
+  bool answers_requests = true;  // For key frames.
 };
 
 struct ShowOptions {
@@ -36,6 +37,9 @@ struct ViewerCounts {
   int instant_count = 0;
   int stream_set_change_count = 0;  // Instants whose streams differ from the previous one's.
   int audio_count = 0;
+  // Sequence numbers missing between two deliveries. Unlike the counts above, these exclude what is still in flight.
+  uint64_t skipped_audio_count = 0;
+  std::map<uint16_t, uint64_t> skipped_frame_counts;  // By camera.
   int message_count = 0;
   int acknowledgment_count = 0;
   size_t received_size = 0;
@@ -61,11 +65,14 @@ class ShowViewer final : BrowserSockets {
   ViewerCounts counts;
   std::optional<std::string> error;
   bool is_asked_to_move = false;
+  std::set<RefusalReason> refusal_reasons;  // Of all streams, since the start.
 
  private:
   void send_message(PeerId /*socket*/, ByteSpan message) override;
   void on_hello(PeerId /*socket*/, const StreamHello& /*hello*/) override {}
   void on_move_request(PeerId /*socket*/, const StreamHello& /*hello*/) override { is_asked_to_move = true; }
+  // Returns how many sequence numbers lie between `sequence` and the previous one of `name`.
+  uint64_t record_sequence(const std::string& name, uint64_t sequence);
   void record_event(TimePoint now, const ViewerEvent& event);
 
   ModelledLink link_;
@@ -76,6 +83,7 @@ class ShowViewer final : BrowserSockets {
   TimePoint next_time_ = kDistantPast;
   std::optional<std::vector<std::string>> pending_ranking_;
   std::vector<StreamId> last_streams_;
+  std::map<std::string, uint64_t> last_sequences_;  // By the name of the stream or the track.
   std::optional<TimePoint> last_instant_time_;
   std::map<uint16_t, RefusalCause> causes_;
 };

@@ -19,9 +19,14 @@ const ViewerConfig kPartialFrames{.accepts_partial_frames = true};
 ViewerCounts count_deliveries(const ShowOptions& options, const LinkOptions& link,
                               const ViewerConfig& config = kPartialFrames, Duration warmup_time = 4s) {
   Show show(options);
-  const ShowViewer& viewer = show.add_viewer(link, config);
+  ShowViewer& viewer = show.add_viewer(link, config);
   show.measure(warmup_time, kCountedTime);
   EXPECT_EQ(viewer.error, std::nullopt);
+  // The tests' minimum counts tolerate what is in flight at either end of kCountedTime, but no loss.
+  EXPECT_EQ(viewer.counts.skipped_audio_count, 0);
+  if (viewer.counts.frames[0][0] >= kFrameCount - 3) {
+    EXPECT_EQ(viewer.counts.skipped_frame_counts[0], 0);
+  }
   return viewer.counts;
 }
 
@@ -164,6 +169,7 @@ TEST(SlowLink, ADistantOneLosesNoPacketAndItsFramesReturnAlthoughTheCongestionWi
     ShowViewer& viewer = show.add_viewer(link, kWholeFrames);
     show.measure(7s, 50s);
     EXPECT_GE(viewer.counts.audio_count, 2499) << mbps;
+    EXPECT_EQ(viewer.counts.skipped_audio_count, 0) << mbps;
     show.measure(13s, kCountedTime);
     EXPECT_GE(viewer.counts.audio_count, kAudioCount) << mbps;
     EXPECT_GE(viewer.counts.frames[0][0], kFrameCount) << mbps;
