@@ -38,8 +38,8 @@ A viewer inside the studio was the control: the check found its hidden data in e
 2. **`max_sessions` had almost no effect.** A replaced page dialed again and replaced the other, so two viewers with one
    ticket each got about 85% of the frames. An edge now waits 30 s before the next replacement, and each gets 57%. Edges
    still count by themselves, and a refused page tries the others. By that design, one ticket serves one viewer per edge.
-3. Open: the TypeScript package reports an ended ticket as `unreachable` with the cause `site_down`. `Viewer.connect`
-   reports every invalid ticket as expired or revoked, and advises checking a gateway's keys. The page shows the true
+3. [Fixed since](check-last-hop.md): the TypeScript package reported an ended ticket as `unreachable` with the cause `site_down`. `Viewer.connect`
+   reported every invalid ticket as expired or revoked, and advised checking a gateway's keys. The page showed the true
    reason, because it asks with a plain request.
 
 ## The tests that were replaced or loosened

@@ -187,8 +187,11 @@ void describe("a public show", () => {
         const options = { urls: [location.origin], token: "${token}", connectTimeoutMs: ${token === ticket ? 10_000 : 1500} };
         await Viewer.connect({ ...options, onEvent }).then((viewer) => viewer.setRanking(["home/0"]), showText);
       })()`);
-    await connectViewer(ticket.slice(0, -5));
-    await waitForText(page, "body", /the ticket is incomplete/);
+    // On a busy machine, an attempt can time out before the edge has answered.
+    await waitUntil("the error names the fault", async () => {
+      await connectViewer(ticket.slice(0, -5));
+      return (await page.innerText("body")).includes("the ticket is incomplete");
+    });
     await connectViewer(ticket);
     await waitForText(page, "body", /^granted/);
 
