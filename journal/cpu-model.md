@@ -52,3 +52,11 @@ refused their low ranks in vain.
 
 A fixed level beats the controller by 0.07. A probable cause is that each restored upper layer waits for a key frame. A
 source does not yet shed its own copies to other sites, since that needs `cpu_full` as a cause in the Forest.
+
+## Takeovers, simulated
+
+A turn's datagrams leave when it ends. A turn of 30 ms that began too early for a heartbeat, followed by another, exceeds the
+timeout of 50 ms. Eight seeds of the squeeze had 8 takeovers. With a heartbeat every 2 ms after a slow turn they had 2. Keeping
+that interval throughout the overload cut the quality to 0.41, so it ends at the first step of shedding. Three seeds then
+had a quality of 0.52 to 0.55 and a coverage of 0.94 to 0.96. A single turn can still outlast the timeout, since no budget
+limits the packets that it sends to other sites.

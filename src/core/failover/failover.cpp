@@ -22,6 +22,8 @@ constexpr double kStandbyHandshakeShare = 0.15;
 constexpr BitRate kMinStandbyHandshakeRate = BitRate::from_mbps(1);
 // Handshakes do not pass the pacer. A session that opens behind their standing queue takes half of it for clock offset.
 constexpr double kActiveHandshakeShare = 0.4;
+constexpr Duration kSlowTurnTime = 2ms;
+constexpr Duration kSlowTurnMemory = 200ms;
 // About 130 handshakes a second.
 constexpr BitRate kOverloadedHandshakeRate = BitRate::from_mbps(1);
 
@@ -152,9 +154,22 @@ void Failover::report_client_reachability(TimePoint now) {
   neighbors_.set_client_reachability(reachability_monitor_.count_unreached_client_kinds(now), reachability);
 }
 
-void Failover::announce_state(TimePoint now, PeerId peer) {
+void Failover::record_send_delay(TimePoint now, Duration send_delay) {
+  const bool was_slow = slow_turn_time_.has_value();
+  if (send_delay >= kSlowTurnTime) slow_turn_time_ = now;
+  if (slow_turn_time_ && now > *slow_turn_time_ + kSlowTurnMemory) slow_turn_time_.reset();
+  if (slow_turn_time_.has_value() == was_slow) return;
+  for (const PeerId peer : siblings_) update_sibling_heartbeat(peer);
+}
+
+void Failover::update_sibling_heartbeat(PeerId peer) {
+  const Duration active_interval = slow_turn_time_ ? kSlowTurnTime : Election::kActiveHeartbeatInterval;
   context_.transport.set_heartbeat_interval(
-      peer, announced_state_.role.is_active ? Election::kActiveHeartbeatInterval : Election::kStandbyHeartbeatInterval);
+      peer, announced_state_.role.is_active ? active_interval : Election::kStandbyHeartbeatInterval);
+}
+
+void Failover::announce_state(TimePoint now, PeerId peer) {
+  update_sibling_heartbeat(peer);
   context_.send_state(now, peer, Topic::kSiblingState, announced_state_);
 }
 

@@ -24,6 +24,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
  public:
   Implementation(GatewayConfig config, SecurityProvider& security, DatagramSink& sink, uint64_t seed)
       : config_(std::move(config)),
+        sink_(sink),
         random_(seed),
         transport_(make_transport_config(config_, random_.draw_bits()), security, sink, *this),
         context_{.config = config_,
@@ -38,6 +39,9 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
 
   TimePoint advance(TimePoint now) {
     context_.shedder.record_turn(now);
+    // The extra heartbeats cost CPU time, and by the first step of shedding the election timeout has grown.
+    if (has_load_reports_)
+      parts_.failover.record_send_delay(now, context_.shedder.is_shedding() ? 0us : sink_.get_send_delay());
     lifecycle_.advance(now);
     if (lifecycle_.is_stopped()) return kNever;
     if (std::exchange(has_new_last_hop_, false)) add_in_process_viewers(now);
@@ -285,12 +289,14 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
   }
 
   GatewayConfig config_;
+  const DatagramSink& sink_;
   Random random_;
   Transport transport_;
   GatewayContext context_;
   GatewayParts parts_;
   Lifecycle lifecycle_;
   GatewayWork work_;
+  bool has_load_reports_ = false;  // The host measures its loop.
   bool has_new_last_hop_ = false;
   bool counts_browser_ = false;
   IntervalTimer margin_timer_{context_.frame_period};
@@ -344,6 +350,7 @@ void Gateway::record_reference_reading(const ReferenceReading& reading) {
 
 void Gateway::record_cpu_load(double busy_share) {
   GatewayParts& parts = implementation_->parts_;
+  implementation_->has_load_reports_ = true;
   parts.viewers.record_cpu_load(busy_share);
   parts.failover.set_overloaded(parts.viewers.is_overloaded());
 }

@@ -47,5 +47,15 @@ TEST_F(CpuModelTest, OverloadedGatewayShedsUpperLayersAndRecovers) {
   EXPECT_GT(get_quality(16, 17), 0.99);
 }
 
+TEST_F(CpuModelTest, SlowTurnsShortenTheHeartbeatIntervalToTheStandby) {
+  const auto count_standby_packets = [this](double turn_ms) {
+    scenario_.sites[1].host = {.turn_ms = turn_ms, .cpu_share = 1};
+    run_scenario(1);
+    const bool is_first_active = simulation_->find_gateway(1, 0)->is_active();
+    return simulation_->find_gateway(1, is_first_active ? 1 : 0)->get_transport_statistics().received_packet_count;
+  };
+  EXPECT_GT(count_standby_packets(3), count_standby_packets(1) + 400);
+}
+
 }  // namespace
 }  // namespace viewcast::simulator
