@@ -39,7 +39,14 @@ On an idle AMD EPYC machine with one core for each gateway, in three runs:
 | 100 inside viewers at 90 Mbit/s | 10.2, 11.1 and 11.2 Gbit per CPU-second; the worst run had 98.7% of the frames |
 | 2,250 outside viewers | 15 to 23% of the frames, no viewer with 95% of its frames, and one takeover in each run |
 
-These runs precede the fixes for the last two failures below, which have not been measured on an idle machine.
+These runs precede the fixes for the last two failures below. With them, and with no takeover in any run:
+
+| Load | Result |
+| --- | --- |
+| 750 outside viewers, three runs | At least 99.95% of the frames, 78 to 100% with both layers; gaps of 360 to 373 ms (p99) after a kill |
+| 2,250 outside viewers, one run each | 207, 395 and 769 viewers get 95% of their frames in the 10 s that begin 5, 12 and 19 s after the join |
+
+The handshakes of 2,250 viewers take about 14 s, during which the gateway sheds more than it needs to later.
 
 ## What failed
 
