@@ -1,49 +1,78 @@
 # Status of 0.5.0
 
-No issue is resolved. Verdicts are model-labelled. [redesign-notes-0.5.0.md](redesign-notes-0.5.0.md) lists the changed
-tests, the external scripts that need a setting, and text that README.md and docs/protocol.md still lack.
+Verdicts are model-labelled. [changed-tests-0.5.0.md](changed-tests-0.5.0.md) lists every replaced test, and the external scripts
+that need a setting. (s) marks a simulated figure. Real-process figures of audiences are from loopback on idle cores. No camera,
+sound card, GPU, headset or network interface was tested as hardware.
 
-## `.ci/run` fails
-- `faults`: seed 61 (`clock_error` states its "unknown" value of 60 s), 282 (quality) and 324 (recovery).
-- `address`: `round_delays` in peer_clock.cpp rounds an infinite delay after a pause; five tests.
-- `platforms`: not traced.
-- `tests`: no complete run on the merged code. `render_loop_loses_cue_after_gap`,
-  `replay_freezes_when_cameras_start_together` and `expired_guest_reads_reconnecting` failed earlier.
-- On b51a5709, `build`, `python`, `web`, `gstreamer` and `tidy` passed, and `unit` but for one patch, since repaired.
-  `thread` and `fuzz` last passed on 0e99dcf4.
+## Issue 40: open
 
-## Issue 40
-| Part | State | Independent test |
-| --- | --- | --- |
-| Wire version 3, modules, unit tier | Merged; the tier takes 54 s. Privacy keeps its code for mixed releases | Version message only |
-| Clocks | Merged. Simulated `studio_day`: 0.698 against 0.697; without a source 0.365 against 0.64 | Read only. `ReasonCheck` and `RecoveryCheck::is_unprovable` are loosened too far |
-| Pipes | Merged; no real device was used | Done. The `*held_pipe*` replacement is less strict |
-| Privacy | **Not merged**: privacy-redesign.patch, on 240876a8, conflicts in data_sender.*. It lets `restart_ends_isolation` leak 75 frames, and fixes rows 2 and 7 in part. Field finds 1, 2, 6, 16 and 17 wait for it | Read only |
-| Recording | Merged | Partial (check-recording.md). Its two fixes of a false exit code 0 have only unit tests |
-| Tracks | Merged. **A remote reliable subscription stalls after an off period**, probably because no publisher sets `is_private`. The loss on 170 ms links was not reproduced | None |
-| Revocation, proxies | Merged; part of row 53 remains | Done |
-| Reasons | Merged. `untold_absence_count` was 0 in the simulator, on its first version. Rows 24, 60, 67, 69 and X10 changed only in wording; X11 is open | None |
-| Uplink limit | 1.2 of 2 Mbps in five runs | None |
-| 100 outside viewers | The other studio gets 0.70 to 1.00 of its frames, against 0.13, on shared cores. The audience got 0.39 against 0.59 in two unpinned runs | None |
-| Dashboard 1 to 8, Viewer 4 and 5 | Merged; Dashboard 1 in part | None |
-| Hang after `fork` | Not reproduced in 8,308 forks on two busy cores | |
+All eight redesigns are merged.
 
 | Must or target | Figure |
 | --- | --- |
-| Every W and L row, with a test that fails on a8ae903b | Missed |
-| 10,000 schedules without a false reason or safety violation | Missed: 22 and 1 (seed 52009616, `invariant.unbounded_queue`), from seed 52000000, before the last merges |
-| A non-author for each redesign | Missed; see above |
-| `studio_day` on the testbed | Not run |
-| 3,000 lines fewer | Not reached: clocks lost about 900 and pipes 157; tracks and revocation grew |
+| Every W and L row is fixed | **Missed in part.** Row 2: `air off` can exit with 0 if a publisher that the replacement never knew reaches only a replaced gateway. Row 7's second half is a raised limit. Row 53 has a residue. Row 71: see the next line. Rows 22, 23 and 25 are fixed for recordings, 29 to 34 and 37 to 39 for reliable subscriptions, and 24, 60, 67 and 69 by a true statement, as designed |
+| Each with a test that fails on a8ae903b | **Missed in part.** Many new tests use new interfaces, and were not run there |
+| 10,000 fresh schedules without a false reason or safety violation | **Missed.** FAULTS |
+| A non-author tried each redesign | Done for clocks, pipes, privacy, recording, tracks, revocation, proxies and the uplink limit (`check-*.md`). For reasons, only the checker's rules were reviewed. The clocks' replaced tests were only read. The dashboard's fixes had no independent test |
+| `studio_day` on the testbed, within one point | STUDIO |
+| 3,000 lines fewer | Missed |
+| The hang after `fork` | Reproduced and fixed |
+| Audio lost in a crash on 170 ms links | Not reproduced |
+
+`search-faults --lasting` seed 16 fails `air.stuck`, which a8ae903b passes: with one gateway and the only camera dead for good,
+`air on` is not confirmed. A replaced gateway that hears nobody keeps serving guests a camera that lists every gateway, unlike
+in 0.4.0; `air off` then names that camera and exits with 3. The external bug scripts have not been rerun as a whole.
+
+## Issue 41: open
+
+| | a8ae903b | Must | target | Figure |
+| --- | --- | --- | --- | --- |
+| Outside native viewers on one core | 250 | 750 | 1,200 | Met: 750 with 99.95 to 100% of frames, 78 to 100% with both layers |
+| Browsers over TLS, Gbit per CPU-second | 0.17 | 2.5 | above Nchan | Met: 2.8 to 3.1 on a gateway. An edge's core has 5.5 to 6.2, and Nchan 5.1 to 5.4 |
+| Served when 2,250 arrive | none | 675 | | **Missed:** 207 after 5 s, 395 after 12 s, 769 after 19 s. Handshakes take 14 s, and some viewers read `timeout` or `no_frames` |
+| Gap after a kill at 750, p99 | no frames | 500 ms | 250 ms | Met: 360 to 373 ms |
+| Takeovers caused by overload | up to 150 | 0 | | **Missed:** none with native viewers, but one in three runs when 750 browsers join at once, and 2 in 8 squeezes (s) |
+| 32 sites on two thirds of their CPU time | 0.21 | 0.5, 0.9 | 0.75 | 0.52 to 0.55 with a coverage of 0.94 to 0.96 (s). **No real squeeze was run**, and a gateway on shared cores may not notice its load |
+| A 1.2 Mbps browser with sound | empty | steady, 98% | | Met: every instant has three studios, and 100% of the audio arrives |
+| Full-rate efficiency | 10.8 | 10.8 | | 10.2 to 11.2. The comparison with Zenoh was not rerun |
+
+Not built: the forwarding table and demand by differences for a gateway's native viewers, which also do not use `core/last_hop`
+yet; one failure detector; degrading browsers behind one home line together. [large-audiences.md](large-audiences.md) and
+[cpu-model.md](cpu-model.md) have the profiles. Next: move handshakes off the protocol thread, and count the run queue's delay as load.
+
+## Issue 42: open
+
+| | Must | target | Figure |
+| --- | --- | --- | --- |
+| Browsers of 3 Mbps on 8 cores | 5,000 | 10,000 | Met: 10,000, in windows of 5 s |
+| Browsers of 12 Mbps | 1,500 | 3,000 | Met: 3,000 |
+| Speed-up from 1 to 8 cores | 6 | 7.5 | 6.1 to 6.6, inferred from CPU time; one core's maximum was not searched |
+| First instant in the join burst, p95 | 1 s | 500 ms | Met: 181 to 215 ms |
+| No gap over 500 ms in a mass switch | 98% | 99.5% | Met: 100% of 5,000 |
+| Gap after an edge is killed or paused, p99 | 1 s | 500 ms | **Missed:** 0.67 to 1.01 s with 6 edges, 1.10 to 1.51 s with 3. Handshakes get only spare CPU time |
+| Gap after an edge site or its parent is lost | 2 s | 1 s | Under 1 s with 6 spectators (s). **Not measured at scale** |
+| The studios' loss to 1,000 spectators | 1 point | | 0.1 to 0.8 on average and 1.2 at worst (s), **at a tenth of the rates**. At the full rates, 100 spectators cost nothing |
+
+Not done: the final run with 8 studios and a power loss, Wi-Fi and real mobile lines, and the unit under systemd. With 1% loss over
+real TCP no gap exceeded 500 ms, so no unreliable channel was built. A ticket's session limit counts on each edge separately. The
+edge encrypts TLS 1.3 records with its own code ([websocket-write-path.md](websocket-write-path.md)), whose gain was not isolated.
 
 ## Issue 43
-Foreground extraction is in C, C++, Python and C#, at 1.2 ms a frame. **One learned image with a person erases later
-dancers.** Ignoring readings in front of each pixel's lower quartile fixed that (99% kept), but raised the specks in empty
-frames from at most 166 to 1,116 pixels, and is not merged. Next, apply it only to images with many such readings.
 
-The wavelet coder exists, but no payload uses it. [embedded-codec.md](embedded-codec.md) has the figures: size and quality
-meet the Musts without the container, and only on the footage that the prototype was tuned to. Decoding takes 0.58 to 0.93
-of the prototype's time natively and 0.50 to 0.82 in Chromium, against 0.7. The other parts are not started.
+| | Must | target | Figure |
+| --- | --- | --- | --- |
+| kB at equal quality | 2.4, 2.7, 11.5, 3.0 | | Met: 2.37, 2.60, 11.2, 2.86 |
+| dB and mm at 1 Mbps | 41.5, 0.9; 42.8, 2.1; 33.5, 6.0 | | Met: 41.65, 0.83; 43.08, 2.06; 33.86, 5.97 |
+| Extraction and encoding | 10 ms | 5 ms | Met: 4.1 to 5.3 ms |
+| Decoding against the prototype | 0.7 | 0.4 | Natively 0.52 to 0.68. In Chromium the medians are 0.56 to 0.70, and the worst run 0.84 |
+| Nine streams against the best one | higher | 2 dB | Met: 2.7 dB, on the recording that the renderer was tuned to |
+| Calibration error | 10 mm | 5 mm | Met: at most 7.7 mm on the stage in 60 held-out rigs, and 5 mm in 54. The worst camera position is 12.2 mm off |
 
-## Issues 41, 42, 44, 45 and 46
-Not started, except that `export` uses the index.
+All six parts are built, and had an [independent test](check-capture-to-picture.md). Through real gateways the picture has 41.7 dB,
+against 40.4 with `direct` and 33.6 with advised x264. The untuned footage is only five frames without a dancer, and the renderer
+has none. A real structured-light sensor's drift is reported as a bump, and a wrong depth unit publishes empty frames silently.
+A room without extraction takes four times as long to encode as in 0.4.0.
+
+## Issues 44, 45 and 46
+
+Not started, except that `export` uses the index. The figures of docs/performance.md are still those of earlier commits.
