@@ -28,3 +28,11 @@ A reliable subscription recorded all 8 cues across an outage of 4 s. A live one 
 A key frame every 2 s was meant to replace `RewindPolicy` and `StreamOpening`. By reading, it does not: older takes
 have a single key frame, and a viewer that misses the first frame of a new take would still lose 2 s of that stream.
 Both stay, as do the timing modes for files without ticks. Their removal was not tried.
+
+## The order of simultaneous captures
+
+Ordering a tick's frames strictly by capture time let clock noise shuffle a triggered rig's frames. After a replay's repetition, a
+viewer does not wait for a stream that has just been silent, so a top rank that was not published first lost its chain.
+`replay_freezes_when_cameras_start_together` failed in 4 of 20 runs, against none of 10 on a8ae903b. Captures within 0.9 ms now
+keep the order of their streams, and 32 of 32 runs passed. The viewer's race itself remains, as in 0.4.0, for a viewer whose top
+rank is a later stream.

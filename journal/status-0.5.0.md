@@ -12,9 +12,9 @@ All eight redesigns are merged.
 | --- | --- |
 | Every W and L row is fixed | **Missed in part.** Row 2: `air off` can exit with 0 if a publisher that the replacement never knew reaches only a replaced gateway. Row 7's second half is a raised limit. Row 53 has a residue. Row 71: see the next line. Rows 22, 23 and 25 are fixed for recordings, 29 to 34 and 37 to 39 for reliable subscriptions, and 24, 60, 67 and 69 by a true statement, as designed |
 | Each with a test that fails on a8ae903b | **Missed in part.** Many new tests use new interfaces, and were not run there |
-| 10,000 fresh schedules without a false reason or safety violation | **Missed.** FAULTS |
+| 10,000 fresh schedules without a false reason or safety violation | **Missed.** Seeds 66000000 to 66009999 on e785dd7a: no safety violation, 6 false reasons (66000085, 66001919, 66001982, 66003294, 66005608, 66008882; not traced) and 22 liveness failures |
 | A non-author tried each redesign | Done for clocks, pipes, privacy, recording, tracks, revocation, proxies and the uplink limit (`check-*.md`). For reasons, only the checker's rules were reviewed. The clocks' replaced tests were only read. The dashboard's fixes had no independent test |
-| `studio_day` on the testbed, within one point | STUDIO |
+| `studio_day` on the testbed, within one point | Met: 0.619, 0.629 and 0.630 against 0.631, 0.598 and 0.625, alternating on a busy machine, with no violation |
 | 3,000 lines fewer | Missed |
 | The hang after `fork` | Reproduced and fixed |
 | Audio lost in a crash on 170 ms links | Not reproduced |
@@ -35,6 +35,9 @@ in 0.4.0; `air off` then names that camera and exits with 3. The external bug sc
 | 32 sites on two thirds of their CPU time | 0.21 | 0.5, 0.9 | 0.75 | 0.52 to 0.55 with a coverage of 0.94 to 0.96 (s). **No real squeeze was run**, and a gateway on shared cores may not notice its load |
 | A 1.2 Mbps browser with sound | empty | steady, 98% | | Met: every instant has three studios, and 100% of the audio arrives |
 | Full-rate efficiency | 10.8 | 10.8 | | 10.2 to 11.2. The comparison with Zenoh was not rerun |
+
+Row 36 is fixed only in part: `browser_stays_blank_after_dip` failed in 3 of 7 runs, so it is again an intermittent expected
+failure, as in 0.4.0. The probable cause is that a probe ends while Reno's window still grows.
 
 Not built: the forwarding table and demand by differences for a gateway's native viewers, which also do not use `core/last_hop`
 yet; one failure detector; degrading browsers behind one home line together. [large-audiences.md](large-audiences.md) and
@@ -75,4 +78,4 @@ A room without extraction takes four times as long to encode as in 0.4.0.
 
 ## Issues 44, 45 and 46
 
-Not started, except that `export` uses the index. The figures of docs/performance.md are still those of earlier commits.
+Not started, except that `export` uses the index. Most figures of docs/performance.md are still those of earlier commits.

@@ -4,6 +4,13 @@
 #include <ranges>
 
 namespace viewcast::recording {
+namespace {
+
+// Captures within this time leave in the order of their streams, so that clock noise does not decide in which order a
+// replay publishes a rig's frames.
+constexpr Duration kMaxJointSpread = 900us;
+
+}  // namespace
 
 size_t Capture::count_layers() const {
   return std::ranges::find(layers, false, &std::optional<Layer>::has_value) - layers.begin();
@@ -47,9 +54,15 @@ std::optional<Capture> CaptureQueue::take_capture(TimePoint now, Duration tick_p
   for (const Stream& candidate : candidates)
     tick_time = std::min(tick_time, candidate.entries.front().capture.get_tick_time());
   // The sites' ticks differ by their clock errors.
-  Stream& stream = *std::ranges::min_element(candidates, {}, [&](const Stream& candidate) {
-    const Capture& head = candidate.entries.front().capture;
-    return std::pair(head.get_tick_time() - tick_time > tick_period / 2, head.capture_time);
+  const auto is_of_tick = [&](const Stream& candidate) {
+    return candidate.entries.front().capture.get_tick_time() - tick_time <= tick_period / 2;
+  };
+  TimePoint capture_time = kNever;
+  for (const Stream& candidate : candidates) {
+    if (is_of_tick(candidate)) capture_time = std::min(capture_time, candidate.entries.front().capture.capture_time);
+  }
+  Stream& stream = *std::ranges::find_if(candidates, [&](const Stream& candidate) {
+    return is_of_tick(candidate) && candidate.entries.front().capture.capture_time <= capture_time + kMaxJointSpread;
   });
   const auto is_stream_ready = [this](StreamId id) { return streams_.contains(id) && streams_.at(id).is_head_ready(); };
   const bool is_ready = stream.is_head_ready() && std::ranges::all_of(flowing_streams, is_stream_ready);

@@ -59,6 +59,14 @@ TEST_F(CaptureQueueTest, ACaptureWaitsForItsLayersUntilTheDeadline) {
   EXPECT_THAT(take_captures(), ElementsAre("0:2/1"));
 }
 
+TEST_F(CaptureQueueTest, SimultaneousCapturesLeaveInTheOrderOfTheirStreams) {
+  add_frame(0, 1, 10ms);
+  add_frame(1, 1, 300us);
+  add_frame(2, 1, 0ms);
+  now += kDeadline;
+  EXPECT_THAT(take_captures(), ElementsAre("1:1/1", "2:1/1", "0:1/1"));
+}
+
 TEST_F(CaptureQueueTest, ANewEpochFollowsTheOldOne) {
   add_frame(0, 50, 0ms);
   ++envelope.epoch;
