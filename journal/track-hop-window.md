@@ -33,3 +33,7 @@ Two simulator tests failed for a third of their seeds, which an unrelated change
 | At 30% loss, an estimate needs over 2 s to recover from a dip, so a track that fitted was refused | An estimate that grows by 20% restarts the 2 s | 4 of 12, 2 of 18 |
 
 The remaining seeds were not traced.
+
+A line's limit followed each short rise of its estimate, so a refused track was listed as `available` for up to 0.6 s without a
+message. `refused_track_listed_available` failed in 6 of 14 runs on a busy machine, and in 1 of 14 on a8ae903b. The limit now
+rises only after 1 s, and 24 of 24 runs passed.

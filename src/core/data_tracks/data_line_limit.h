@@ -24,6 +24,10 @@ class DataLineLimit {
 
   void update_limit(TimePoint now, BitRate first_copy_rate, BitRate capacity) {
     share_ = capacity * kDataLineShare;
+    if (share_ <= limit_ || !get_limit() || now >= rise_start_time_ + kMinRiseDuration) {
+      limit_ = share_;
+      rise_start_time_ = now;
+    }
     const Duration interval = std::min<Duration>(now - std::exchange(update_time_, now), kMinOverloadDuration / 4);
     if (first_copy_rate > share_) {
       if (overload_duration_ == 0us || (!get_limit() && share_ > reference_share_ * kMinRecoveryRatio)) {
@@ -39,14 +43,19 @@ class DataLineLimit {
   }
 
   [[nodiscard]] std::optional<BitRate> get_limit() const {
-    return overload_rate_ > BitRate() ? std::optional(share_) : std::nullopt;
+    return overload_rate_ > BitRate() ? std::optional(limit_) : std::nullopt;
   }
 
  private:
   // An estimate that has grown by this ratio since the overload began is still recovering, so the overload begins anew.
   static constexpr double kMinRecoveryRatio = 1.2;
 
+  // A shorter rise of the estimate would list a track as available, and end before its first message arrives.
+  static constexpr Duration kMinRiseDuration = 1s;
+
   BitRate share_;
+  BitRate limit_;  // Follows a fall of share_ at once, and a rise after kMinRiseDuration.
+  TimePoint rise_start_time_;
   BitRate reference_share_;       // At the start of the overload.
   BitRate overload_rate_;         // Of the first copies that caused the limit, or 0.
   Duration overload_duration_{};  // Falls only without a limit, so a failed retry soon restores the limit.
