@@ -282,14 +282,14 @@ void BrowserService::send_statuses(TimePoint now) {
       if (sent_statuses_.erase(stream) > 0) statuses.streams.push_back({.stream = stream});
       continue;
     }
-    StreamStatus status = viewers_.get_site_status(now, kInsidePeer, stream);
+    StreamStatus status = viewers_.get_status_builder().get_site_status(now, kInsidePeer, stream);
     const auto [sent, is_new] = sent_statuses_.try_emplace(stream, status);
     if (!is_new && encode_message(std::exchange(sent->second, status)) == encode_message(status)) continue;
     statuses.streams.push_back(std::move(status));
     are_bids_stale_ |= is_withdrawn(stream) != was_withdrawn;
   }
   if (statuses.streams.empty()) return;
-  statuses.site_names = viewers_.get_site_names(statuses.streams);
+  statuses.site_names = viewers_.get_status_builder().get_site_names(statuses.streams);
   sink_->send_input(std::move(statuses));
 }
 
@@ -331,9 +331,9 @@ void BrowserService::update_subscriptions(TimePoint now) {
 void BrowserService::update_budget() {
   context_.browser_uplink_share = 0;
   if (!context_.is_serving() || demand_.streams.empty()) return;
-  const OutsideViewerBudget budget = viewers_.make_outside_budget(kBrowserWireOverhead, BitRate());
+  const OutsideViewerBudget budget = viewers_.get_admission().make_outside_budget(kBrowserWireOverhead, BitRate());
   const auto subtract_native_rate = [this](BitRate rate) {
-    return std::max(rate - viewers_.get_outside_rate(), BitRate());
+    return std::max(rate - viewers_.get_admission().get_outside_rate(), BitRate());
   };
   context_.browser_uplink_share =
       std::min(statistics_.outside_base_rate, subtract_native_rate(budget.entitled_rate)) / budget.capacity;

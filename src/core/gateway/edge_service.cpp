@@ -96,11 +96,11 @@ bool EdgeService::hears_other_site(TimePoint now) const {
 }
 
 StreamStatus EdgeService::get_stream_status(TimePoint now, PeerId child, StreamId stream) const {
-  return viewers_.get_site_status(now, child, stream);
+  return viewers_.get_status_builder().get_site_status(now, child, stream);
 }
 
 std::vector<std::string> EdgeService::list_site_names(const std::vector<StreamStatus>& statuses) const {
-  return viewers_.get_site_names(statuses);
+  return viewers_.get_status_builder().get_site_names(statuses);
 }
 
 bool EdgeService::may_send(PeerId child, const FrameInfo& info) const {

@@ -1,0 +1,129 @@
+#include "core/gateway/view_status_builder.h"
+
+#include <algorithm>
+
+#include "core/gateway/stream_status.h"
+#include "core/privacy/access_control.h"
+
+namespace viewcast {
+namespace {
+
+constexpr Duration kSiteSilenceTimeout = 500ms;
+// A relay withdraws a route at most 1.3 s after its last packet from the source.
+constexpr Duration kMaxStaleRouteTime = 1500ms;
+// Even a standby sends a heartbeat within this time.
+constexpr Duration kMaxHeartbeatInterval = 1300ms;
+
+}  // namespace
+
+StreamStatus ViewStatusBuilder::build_status(TimePoint now, PeerId peer, const NativeViewer& viewer,
+                                             const ViewRequest& request, size_t index) {
+  const StreamId stream = viewer.streams[index];
+  if (const std::optional<RefusalDetail> refusal = find_access_refusal(peer, stream))
+    return {.stream = stream, .state = StreamState::kOffline, .detail = *refusal};
+  StreamStatus status = get_stream_status(now, stream, request, viewer.last_hop_limits[index], viewer.last_hop_capacity,
+                                          viewer.limit_causes[index]);
+  if (status.detail.cause == RefusalCause::kSiteDown) site_down_times_[stream.site] = now;
+  return status;
+}
+
+void ViewStatusBuilder::expire_down_sites(TimePoint now) {
+  std::erase_if(site_down_times_, [now](const auto& entry) { return now >= entry.second + kMaxStaleRouteTime; });
+}
+
+// The catalog of a site that is down stays as it was, and a relay that was cut off still offers its route to that site.
+bool ViewStatusBuilder::has_recent_source_frames(TimePoint now, StreamId stream) const {
+  const Duration silence = now - context_.transport.find_last_receive_time(stream.site);
+  const bool has_lost_session = silence > kMaxHeartbeatInterval && silence < kMaxHeartbeatInterval + kMaxStaleRouteTime;
+  const bool may_be_down =
+      has_lost_session || (site_down_times_.contains(stream.site) && silence >= kSiteSilenceTimeout);
+  return !may_be_down && context_.forest->has_recent_source_frames(stream);
+}
+
+StreamStatus ViewStatusBuilder::get_stream_status(TimePoint now, StreamId stream, const ViewRequest& request,
+                                                  uint8_t last_hop_limit, BitRate last_hop_capacity,
+                                                  LimitCause limit_cause) const {
+  const Forest& forest = *context_.forest;
+  const auto descriptors = forest.get_layers(stream);
+  std::vector<SiteLayer> layers(std::max<size_t>(descriptors.size(), 1));
+  for (size_t index = 0; index < layers.size(); ++index) {
+    const TrackId track = make_track_id(stream, static_cast<uint8_t>(index));
+    SiteLayer& layer = layers[track.layer];
+    layer.status = {.state = forest.get_track_state(track), .detail = forest.get_refusal_detail(track)};
+    const TrackHistory* history = monitor_.find_history(track);
+    layer.has_recent_source_frames = has_recent_source_frames(now, stream);
+    if (stream.site != context_.site) {
+      layer.clock_margin = forest.get_clock_margin(stream.site);
+      layer.delay_uncertainty = forest.get_delay_uncertainty(stream.site);
+    }
+    layer.route_delay = forest.get_route_delay(stream.site);
+    layer.route_delay_increase = forest.get_route_delay_increase(stream.site);
+    // A site that is heard is not down, though its path fails in one direction or a queue defers its new session.
+    // Nor does a detour that replaces its link meanwhile show that the path is too long.
+    const RefusalCause cause = layer.status.detail.cause;
+    if ((cause == RefusalCause::kSiteDown ||
+         (cause == RefusalCause::kPathTooLong && !forest.has_neighbor(stream.site))) &&
+        now < context_.transport.find_last_receive_time(stream.site) + kSiteSilenceTimeout) {
+      layer.status.detail = RefusalDetail::make_no_frames(
+          stream.site, context_.site,
+          history == nullptr ? 0s : std::chrono::floor<std::chrono::seconds>(now - history->newest.capture_time));
+    }
+    if (!descriptors.empty()) layer.descriptor = &descriptors[track.layer];
+    const Duration period = layer.descriptor == nullptr ? context_.frame_period : layer.descriptor->period;
+    if (history != nullptr && now < history->newest.capture_time + context_.config.deadline + (2 * period)) {
+      layer.arrival_delay = std::ranges::min(history->arrival_delays);
+    }
+  }
+  return make_stream_status(stream, layers,
+                            {.site = context_.site,
+                             .accepts_partial_frames = request.accepts_partial_frames,
+                             .last_hop_limit = last_hop_limit,
+                             .deadline = get_shorter_deadline(request),
+                             .last_hop_capacity = last_hop_capacity,
+                             .space_deadline = context_.config.deadline,
+                             .full_uplink_capacity = limit_cause == LimitCause::kOutsideShare
+                                                         ? std::optional(context_.transport.get_uplink_capacity())
+                                                         : std::nullopt,
+                             .is_cpu_full = limit_cause == LimitCause::kCpu});
+}
+
+StreamStatus ViewStatusBuilder::get_site_status(TimePoint now, PeerId peer, StreamId stream) const {
+  if (const std::optional<RefusalDetail> refusal = find_access_refusal(peer, stream))
+    return {.stream = stream, .state = StreamState::kOffline, .detail = *refusal};
+  return get_stream_status(now, stream, {.accepts_partial_frames = true}, kMaxLayerCount, BitRate(),
+                           LimitCause::kLastHop);
+}
+
+std::optional<RefusalDetail> ViewStatusBuilder::find_access_refusal(PeerId peer, StreamId stream) const {
+  const AccessControl& access = *context_.access;
+  if (!access.is_permitted(peer, stream.site)) return RefusalDetail::make_not_permitted(stream.site);
+  if (stream.site == context_.site && access.is_withheld(stream.camera_index) && access.is_outside(peer))
+    return RefusalDetail::make_off_air(stream.site);
+  const auto entry = directory_.get_entries().find(stream.site);
+  if (entry == directory_.get_entries().end() || !entry->second.record.air_state.is_off_air(stream.camera_index) ||
+      (stream.site == context_.site && !access.is_outside(peer))) {
+    return std::nullopt;
+  }
+  return RefusalDetail::make_off_air(stream.site);
+}
+
+std::optional<Duration> ViewStatusBuilder::get_shorter_deadline(const ViewRequest& request) const {
+  if (request.deadline <= Duration() || request.deadline >= context_.config.deadline) return std::nullopt;
+  return request.deadline;
+}
+
+std::vector<std::string> ViewStatusBuilder::get_site_names(const std::vector<StreamStatus>& statuses) const {
+  std::set<std::string> names;
+  for (const StreamStatus& status : statuses) {
+    std::vector sites{status.detail.site, status.detail.peer_site};
+    for (const LayerStatus& layer : status.layers)
+      sites.insert(sites.end(), {layer.detail.site, layer.detail.peer_site});
+    for (const SiteId site : sites) {
+      const auto entry = directory_.get_entries().find(site);
+      if (entry != directory_.get_entries().end()) names.insert(entry->second.record.layout.site_name);
+    }
+  }
+  return {names.begin(), names.end()};
+}
+
+}  // namespace viewcast

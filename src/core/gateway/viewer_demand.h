@@ -1,0 +1,44 @@
+// Gives the Forest the admitted views of the native viewers and of the browsers.
+//
+// A small audience's demand is replaced with each change. A large audience's is replaced at once only if it lacks a
+// stream, and otherwise five times a second.
+#pragma once
+
+#include "core/gateway/view_status_builder.h"
+
+namespace viewcast {
+
+class ViewerDemand {
+ public:
+  ViewerDemand(GatewayContext& context, const ViewStatusBuilder& status_builder)
+      : context_(context), status_builder_(status_builder) {}
+
+  void mark_weights_changed() { change_ = std::max(change_, Change::kWeights); }
+  void mark_streams_changed() { change_ = Change::kNewStream; }
+  void record_requested_stream(StreamId stream) {
+    if (!demanded_streams_.contains(stream)) mark_streams_changed();
+  }
+  void set_browser_views(std::vector<ViewDemand> views) {
+    browser_views_ = std::move(views);
+    mark_weights_changed();
+  }
+  // Publishes the demand if a change is due. The Forest must exist.
+  void advance(TimePoint now, const NativeViewerMap& viewers);
+
+  [[nodiscard]] uint64_t get_examined_view_count() const { return examined_view_count_; }
+
+ private:
+  enum class Change : uint8_t { kNone, kWeights, kNewStream };
+
+  void publish_demand(TimePoint now, const NativeViewerMap& viewers);
+
+  GatewayContext& context_;
+  const ViewStatusBuilder& status_builder_;
+  std::vector<ViewDemand> browser_views_;
+  Change change_ = Change::kNone;
+  std::set<StreamId> demanded_streams_;    // Of the views that the Forest has.
+  TimePoint publish_time_ = kDistantPast;  // When it got them.
+  uint64_t examined_view_count_ = 0;
+};
+
+}  // namespace viewcast
