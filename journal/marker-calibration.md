@@ -35,4 +35,9 @@ change, so it is not held out. No photograph of a printed sheet was tested.
 
 **Bumps.** Counting changed pixels cannot tell a dancer from a camera that tilts toward the floor, so the detector aligns
 the frame to the reference. With single pixels and a scale of three expected errors, one of 40 resting stereo cameras was
-reported. The median of five pixels and a scale of five ended that. `walk`, with up to five persons, raised no warning.
+reported. The median of five pixels and a scale of five ended that. `walk`, with up to five persons, raised no warning in that run.
+
+Against a single frame of `walk`, 82 to 100 of its 108 frames count as moved, because that sensor's depths drift. A competing fit of
+a camera at rest, with a depth factor that is linear in the depth, did not separate the cases: it had 0.82 to 1.13 of the rigid fit's
+inliers on `walk`, and up to 1.03 for rendered cameras that had really turned. It was dropped. A drift displaces the points as a move does,
+so the warning now names both causes. The colour image, which shifted by at most 0.2 pixels, could tell them apart; that was not tried.

@@ -42,7 +42,7 @@ class RehearsalTest(unittest.TestCase):
         os.replace(studio.directory / "bumped-0.raw", studio.directory / "dancer-0.raw")
         os.kill(get_child_id(capture), signal.SIGKILL)
         capture.wait_for_log(r"(?s)studio/0: the camera is disconnected.*studio/0: the camera is connected")
-        capture.wait_for_log(r"studio/0: warning: the camera has moved, which displaces the room by \d\d mm")
+        capture.wait_for_log(r"studio/0: warning: the camera has moved or its depths have drifted, .* by \d\d mm")
         self.assertNotRegex(capture.read_log(), "studio/[12]: warning: the camera")
         studio.receive_frames(capture, "studio/0", 1)
 
@@ -106,6 +106,15 @@ class SourceTest(unittest.TestCase):
         capture = self.start_capture('directory = "take"\nframes_per_second = 2')
         self.assertEqual(capture.process.wait(TIMEOUT_S), 0)
         self.assertIn("publishing depths", capture.read_log())
+        self.assertNotIn("no points", capture.read_log())
+
+    def test_a_wrong_depth_unit_is_logged_with_the_median_depth(self):
+        write_image_directory(self.studio.directory / "wall.raw", self.studio.directory / "take")
+        volume = "volume_min_meters = [-3, 0, -3]\nvolume_max_meters = [3, 3, 3]"
+        self.studio.write_rig('directory = "take"\nframes_per_second = 2\ndepth_unit_meters = 0.01', settings=volume)
+        capture = self.studio.start_capture()
+        self.assertEqual(capture.process.wait(TIMEOUT_S), 0)
+        self.assertIn("with depth_unit_meters = 0.01, the median depth is 20 m", capture.read_log())
 
     def check_red_wall(self, capture, width_meters):
         positions, colors = self.receive_points(capture)

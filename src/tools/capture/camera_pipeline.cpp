@@ -112,6 +112,8 @@ void CameraPipeline::publish_frame(const DepthFrame& frame) {
                             .upper_layers = &list[1],
                             .upper_layer_count = layers.layer_count - 1,
                             .capture_time_error_us = frame.capture_time_error_us});
+  if (const std::optional<std::string> text = empty_frame_log_.record_frame(frame, encoder_.has_points()))
+    write_log_line("{}: {}", camera_.name, *text);
   const auto* payload = static_cast<const uint8_t*>(list[0].payload);
   const std::scoped_lock lock(mutex_);
   if (base_layer_.payload.empty()) {

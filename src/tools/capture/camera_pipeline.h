@@ -11,6 +11,7 @@
 #include <condition_variable>
 #include <mutex>
 
+#include "tools/capture/empty_frame_log.h"
 #include "tools/capture/frame_encoder.h"
 #include "tools/capture/motion_log.h"
 #include "tools/capture/rig_file.h"
@@ -55,6 +56,7 @@ class CameraPipeline {
   std::optional<ImageDirectory> directory_;
   FrameEncoder encoder_;
   Publisher publisher_;
+  EmptyFrameLog empty_frame_log_;  // Of publish_frames.
 
   // Of check_camera.
   ConnectionLog connection_log_;

@@ -50,6 +50,10 @@ viewcast_rgbd_image ColorRegistration::register_colors(const DepthFrame& frame, 
   return image;
 }
 
+bool ColorRegistration::has_points() const {
+  return std::ranges::any_of(depths_, [](uint16_t depth) { return depth != 0; });
+}
+
 FrameEncoder::FrameEncoder(const EncoderSettings& settings, const std::vector<DepthFrame>& room_frames)
     : settings_(settings), extractor_(settings.volume) {
   for (const DepthFrame& frame : room_frames) extractor_.learn_background(correct_depths(frame.make_depth_image()));

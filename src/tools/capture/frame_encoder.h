@@ -19,6 +19,8 @@ class ColorRegistration {
 
   [[nodiscard]] const SensorModel& get_sensor() const { return sensor_; }
   [[nodiscard]] int get_color_scale() const { return color_scale_; }
+  // Whether the last image had a foreground pixel.
+  [[nodiscard]] bool has_points() const;
 
  private:
   SensorModel sensor_;
@@ -43,6 +45,8 @@ class FrameEncoder {
   viewcast_rgbd_layers encode_frame(const DepthFrame& frame);
 
   rgbd::Encoder& get_encoder() { return encoder_; }
+  // Whether the last encoded frame had a point.
+  [[nodiscard]] bool has_points() const { return registration_ && registration_->has_points(); }
 
  private:
   [[nodiscard]] viewcast_rgbd_image correct_depths(viewcast_rgbd_image image) const;

@@ -15,7 +15,8 @@ std::optional<std::string> MotionLog::record_motion(const CameraMotion& motion) 
   if (motion.kind == Kind::kNone) return "the camera's view matches its room again";
   const std::string finding =
       motion.kind == Kind::kMoved
-          ? fmt::format("the camera has moved, which displaces the room by {:.0f} mm", motion.distance_meters * 1000)
+          ? fmt::format("the camera has moved or its depths have drifted, which displaces the room by {:.0f} mm",
+                        motion.distance_meters * 1000)
           : "the camera is covered or has moved far, because most of its view differs from its room";
   return fmt::format("warning: {}; after a move, calibrate and learn the room again", finding);
 }

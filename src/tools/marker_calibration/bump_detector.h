@@ -2,7 +2,8 @@
 //
 // It aligns a sample of the present depths to the reference, by point-to-plane steps with a robust loss that ignores
 // dancers and moved furniture. A motion that leaves every visible surface on itself cannot be detected, such as a turn
-// about the vertical axis by a camera that sees only the floor.
+// about the vertical axis by a camera that sees only the floor. On flat surfaces, a drift of the depths looks like a
+// motion, and is reported as one.
 #pragma once
 
 #include "tools/depth_frames/surface_map.h"

@@ -35,7 +35,7 @@ Plane refit_plane(const std::vector<Surfel>& surfels, const Plane& plane) {
 // RANSAC, in which one surfel is a hypothesis.
 Plane find_largest_plane(const std::vector<Surfel>& surfels) {
   std::minstd_rand random;  // The same input gives the same result.
-  std::pair<ptrdiff_t, Plane> best(-1, Plane());
+  std::pair<ptrdiff_t, Plane> best(-1, Plane(Eigen::Vector3d::UnitZ(), 0));
   for (int hypothesis = 0; hypothesis < kPlaneHypothesisCount; ++hypothesis) {
     const Surfel& seed = surfels[random() % surfels.size()];
     const Plane plane = refit_plane(surfels, Plane(seed.normal, seed.point));
@@ -78,7 +78,7 @@ class PlaneImage {
     if (image_.size() == 0) return {};
     std::vector<std::pair<int, MarkerCorners>> markers;
     for (const ImageMarker& marker : detect_markers(image_)) {
-      MarkerCorners& corners = markers.emplace_back(marker.index, MarkerCorners()).second;
+      MarkerCorners& corners = markers.emplace_back(marker.index, MarkerCorners::Zero()).second;
       for (int corner = 0; corner < 4; ++corner) corners.col(corner) = get_point(marker.corners.col(corner));
     }
     return markers;
