@@ -25,6 +25,8 @@ struct SendOptions {
 struct ReceiveOptions {
   ConnectionOptions connection;
   std::string path = "-";
+  std::string device_name;  // Of ALSA. It replaces `path`.
+  double output_latency_ms = 0;
   int channel_count = 2;
   std::vector<std::string> tracks;
   std::vector<std::string> excluded_tracks;

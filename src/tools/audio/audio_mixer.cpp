@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "tools/audio/music_message.h"
 #include "tools/audio/sample_stretch.h"
+#include "tools/stream_io/track_calls.h"
 
 namespace viewcast::audio {
 namespace {
@@ -13,7 +15,16 @@ constexpr int64_t kMinSlewSampleCount = to_sample_count(1ms);
 
 }  // namespace
 
+bool is_audio_format(std::string_view format) {
+  return format == kOpusFormat || format == kMusicFormat;
+}
+
 void AudioMixer::add_message(Duration now, const viewcast_track_message& message) {
+  std::optional<MusicMessage> music;
+  if (message.format != nullptr && std::string_view(message.format) == kMusicFormat) {
+    music = parse_music_message(get_payload(message));
+    if (!music) return;
+  }
   auto entry = tracks_.find(message.track);
   const bool is_continued = entry != tracks_.end() && entry->second.epoch == message.epoch &&
                             message.sequence - entry->second.sequence - 1 <= kMaxConcealedCount;
@@ -29,11 +40,15 @@ void AudioMixer::add_message(Duration now, const viewcast_track_message& message
   while (++track.sequence != message.sequence) append_samples(track, track.decoder.conceal_packet());
 
   const Duration capture_time = std::min(Duration(message.capture_time_us), now);
-  track.delay.record_message(now, now - capture_time);
-  const int64_t lead_count = to_sample_count(capture_time + track.delay.get_delay()) - track.next_index;
-  const std::vector<int16_t> samples =
-      track.decoder.decode_packet({static_cast<const uint8_t*>(message.payload), message.payload_size});
-  if (is_continued && !track.is_skipping && std::abs(lead_count) < to_sample_count(PlayoutDelay::kJitterMargin)) {
+  if (!music) track.delay.record_message(now, now - capture_time);
+  const int64_t due_index = to_sample_count(capture_time + (music ? music->lead : track.delay.get_delay()));
+  if (music && due_index < first_index_) ++late_music_count_;
+  const int64_t lead_count = due_index - track.next_index;
+  const std::vector<int16_t> samples = track.decoder.decode_packet(music ? music->packet : get_payload(message));
+  const Duration tolerance =
+      music ? kMusicTolerance + Duration(message.capture_time_error_us) : PlayoutDelay::kJitterMargin;
+  if (is_continued && !track.is_skipping &&
+      std::abs(lead_count) < to_sample_count(std::min(tolerance, PlayoutDelay::kJitterMargin))) {
     const auto added_count = static_cast<int>(std::clamp<int64_t>(lead_count / kMinSlewSampleCount, -1, 1));
     return append_samples(track, stretch_samples(samples, channel_count_, added_count));
   }

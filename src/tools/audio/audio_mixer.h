@@ -2,6 +2,9 @@
 //
 // Consecutive messages are joined without a gap. The drift of the source's clock is followed by stretching a message by
 // one sample. A track that is PlayoutDelay::kJitterMargin early pauses, and one that is as late skips samples.
+//
+// A message of music is due at its capture time plus its lead, however late it arrives, and its track pauses or skips
+// once it is kMusicTolerance plus the capture time's error away from that.
 #pragma once
 
 #include <deque>
@@ -15,9 +18,13 @@
 
 namespace viewcast::audio {
 
+bool is_audio_format(std::string_view format);
+
 // Times are on the client library's clock.
 class AudioMixer {
  public:
+  static constexpr Duration kMusicTolerance = 2ms;
+
   AudioMixer(Duration start_time, int channel_count, std::optional<Duration> fixed_delay)
       : channel_count_(channel_count), fixed_delay_(fixed_delay), first_index_(to_sample_count(start_time)) {}
 
@@ -26,6 +33,7 @@ class AudioMixer {
   std::vector<int16_t> take_samples(Duration end_time);
   // The delay of each track that arrives too late for the fixed delay, by name.
   [[nodiscard]] std::map<std::string, Duration> list_late_tracks() const;
+  [[nodiscard]] uint64_t count_late_music_messages() const { return late_music_count_; }
 
  private:
   struct Track {
@@ -44,6 +52,7 @@ class AudioMixer {
   std::map<std::string, Track> tracks_;
   int64_t first_index_;  // Of sums_, in samples since time 0.
   std::deque<int32_t> sums_;
+  uint64_t late_music_count_ = 0;
 };
 
 }  // namespace viewcast::audio

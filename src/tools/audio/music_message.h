@@ -1,9 +1,10 @@
 // A message of a track of the format "music". docs/music.md describes it for other programs.
 //
 // The music is sent ahead of time. A message's first sample plays at its capture time plus its lead, at every site.
-// The lead exceeds the space's deadline, so a message that is delivered at all is delivered before it plays.
+// The default lead exceeds the space's deadline, so a message that is delivered at all is delivered before it plays.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string_view>
 
@@ -36,13 +37,13 @@ inline std::optional<MusicMessage> parse_music_message(ByteSpan bytes) {
 }
 
 inline ByteVector encode_music_message(const MusicMessage& message) {
-  ByteVector bytes;
+  ByteVector bytes(kMusicHeaderSize + message.status.size() + message.packet.size());
+  auto output = bytes.begin();
   for (const auto field : {static_cast<size_t>(message.lead / 1ms), message.status.size()}) {
-    bytes.push_back(static_cast<uint8_t>(field));
-    bytes.push_back(static_cast<uint8_t>(field >> 8));
+    *output++ = static_cast<uint8_t>(field);
+    *output++ = static_cast<uint8_t>(field >> 8);
   }
-  bytes.insert(bytes.end(), message.status.begin(), message.status.end());
-  bytes.insert(bytes.end(), message.packet.begin(), message.packet.end());
+  std::ranges::copy(message.packet, std::ranges::copy(message.status, output).out);
   return bytes;
 }
 

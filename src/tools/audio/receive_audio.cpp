@@ -1,14 +1,10 @@
 #include <fnmatch.h>
-#include <sys/ioctl.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 
-#include "platform/files/sync_file.h"
 #include "tools/audio/audio_commands.h"
 #include "tools/audio/audio_mixer.h"
-#include "tools/audio/pipe_regulator.h"
-#include "tools/audio/sample_file.h"
+#include "tools/audio/sample_output.h"
 #include "tools/stream_io/connection_log.h"
 #include "tools/stream_io/stream_commands.h"
 #include "tools/stream_io/track_calls.h"
@@ -19,57 +15,21 @@ namespace {
 constexpr Duration kOutputInterval = 5ms;
 // After a stall of this process, older samples are not written.
 constexpr Duration kMaxOutputBacklog = 200ms;
-
-class SampleWriter {
- public:
-  explicit SampleWriter(const ReceiveOptions& options)
-      : path_(options.path),
-        file_(open_sample_file(path_, O_WRONLY | O_CREAT | O_TRUNC, STDOUT_FILENO)),
-        sample_size_(options.channel_count * static_cast<int>(sizeof(int16_t))) {
-    struct stat status{};
-    check_system_call(fstat(file_.get(), &status), path_.c_str());
-    if (S_ISFIFO(status.st_mode)) regulator_.emplace(options.channel_count);
-  }
-
-  void write_samples(std::vector<int16_t> samples) {
-    if (regulator_) {
-      int queued_size = 0;
-      check_system_call(ioctl(file_.get(), FIONREAD, &queued_size), path_.c_str());
-      samples = regulator_->regulate_samples(samples, queued_size / sample_size_);
-    }
-    for (auto bytes = std::as_bytes(std::span(samples)); !bytes.empty();) {
-      bytes = bytes.subspan(
-          check_system_call(TEMP_FAILURE_RETRY(write(file_.get(), bytes.data(), bytes.size())), path_.c_str()));
-    }
-  }
-
-  // Throws the write errors that the kernel deferred.
-  void finish_file() {
-    sync_file(file_.get());
-    close_file(std::move(file_));
-  }
-
- private:
-  std::string path_;
-  FileDescriptor file_;
-  int sample_size_;
-  std::optional<PipeRegulator> regulator_;
-};
+constexpr Duration kMusicWarningInterval = 10s;
 
 std::string describe_audio_tracks(TrackClient& client) {
   std::vector<std::string> entries;
   const auto tracks = client.list_tracks();
   if (!tracks) return {};
   for (const viewcast_track_info& track : *tracks) {
-    if (std::string_view(track.format) != kOpusFormat) continue;
+    if (!is_audio_format(track.format)) continue;
     entries.push_back(fmt::format("{} ({})", track.track, viewcast_get_track_state_name(track.state)));
   }
   return entries.empty() ? "none" : fmt::to_string(fmt::join(entries, ", "));
 }
 
 bool is_audible(const viewcast_track_message& message, const ReceiveOptions& options) {
-  return std::string_view(message.format) == kOpusFormat &&
-         std::ranges::none_of(options.excluded_tracks, [&](const std::string& name) {
+  return is_audio_format(message.format) && std::ranges::none_of(options.excluded_tracks, [&](const std::string& name) {
            return fnmatch(name.c_str(), message.track, FNM_CASEFOLD) == 0;
          });
 }
@@ -95,15 +55,21 @@ void receive_audio(const ReceiveOptions& options) {
   }
   auto client = create_client<TrackClient>(options.connection, viewcast_track_client_options{});
   set_subscriptions(client, options.tracks);
-  SampleWriter writer(options);
+  const std::unique_ptr<SampleOutput> output = options.device_name.empty()
+                                                   ? open_file_output(options.path, options.channel_count)
+                                                   : open_device_output(options.device_name, options.channel_count);
   ConnectionLog connection_log(options.connection);
-  const auto get_time = [&client] { return Duration(client.get_time_us()); };
+  // The time at which a sample that is written now is heard.
+  const Duration latency = from_milliseconds(options.output_latency_ms);
+  const auto get_time = [&] { return Duration(client.get_time_us()) + output->get_lead() + latency; };
   Duration now = get_time();
   const Duration end_time = options.duration_s ? now + from_seconds(*options.duration_s) : Duration::max();
   AudioMixer mixer(now, options.channel_count,
                    options.delay_ms ? std::optional(from_milliseconds(*options.delay_ms)) : std::nullopt);
   std::string logged_tracks;
   std::map<std::string, Duration> late_tracks;
+  uint64_t late_music_count = 0;
+  Duration music_warning_time = kDistantPast.time_since_epoch();
   while (now < end_time) {
     client.wait_for(kOutputInterval);
     while (const viewcast_track_message* message = client.poll_message()) {
@@ -111,14 +77,20 @@ void receive_audio(const ReceiveOptions& options) {
     }
     now = std::min(get_time(), end_time);
     mixer.take_samples(now - kMaxOutputBacklog);
-    writer.write_samples(mixer.take_samples(now));
+    output->write_samples(mixer.take_samples(now), now - latency);
     log_late_tracks(std::exchange(late_tracks, mixer.list_late_tracks()), late_tracks);
+    if (mixer.count_late_music_messages() > late_music_count && now > music_warning_time + kMusicWarningInterval) {
+      write_log_line("warning: {} messages of the music arrived too late to play; raise the player's --lead-ms",
+                     mixer.count_late_music_messages() - late_music_count);
+      late_music_count = mixer.count_late_music_messages();
+      music_warning_time = now;
+    }
     connection_log.record_state(client);
     if (const std::string tracks = describe_audio_tracks(client); std::exchange(logged_tracks, tracks) != tracks) {
       write_log_line("audio tracks of the space: {}", tracks);
     }
   }
-  writer.finish_file();
+  output->finish_output();
 }
 
 }  // namespace viewcast::audio

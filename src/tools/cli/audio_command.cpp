@@ -31,10 +31,19 @@ void add_send_command(CLI::App& group) {
 
 void add_receive_command(CLI::App& group) {
   auto options = std::make_shared<audio::ReceiveOptions>();
-  CLI::App* command = add_audio_command(group, "receive", "Write the sum of Opus tracks, in real time", *options);
+  CLI::App* command =
+      add_audio_command(group, "receive", "Play or write the sum of audio and music tracks, in real time", *options);
   command->add_option("--track", options->tracks, "SITE/NAME of each track; either part may be *")->required();
   command->add_option("--exclude", options->excluded_tracks, "The same for tracks to omit, such as the own microphone");
-  command->add_option("--output", options->path, "A file or pipe; - is standard output");
+  CLI::Option* output = command->add_option("--output", options->path, "A file or pipe; - is standard output");
+  command
+      ->add_option("--device", options->device_name,
+                   "Play on this ALSA device, such as default, in time with other sites")
+      ->excludes(output);
+  command
+      ->add_option("--output-latency-ms", options->output_latency_ms,
+                   "Play this much earlier, for a delay after the output")
+      ->check(CLI::Range(0.0, 1000.0));
   command->add_option("--delay-ms", options->delay_ms, "From capture to output; by default the least for each track")
       ->check(CLI::Range(1.0, 10'000.0));
   command->add_option("--duration-s", options->duration_s, "Stop after this long")->check(CLI::Range(0.1, 1e9));

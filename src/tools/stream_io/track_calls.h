@@ -20,6 +20,18 @@ inline void set_subscriptions(TrackClient& client, const std::vector<std::string
   }
 }
 
+inline void set_reliable_subscriptions(TrackClient& client, const std::vector<std::string>& patterns) {
+  try {
+    client.set_reliable_subscriptions(patterns);
+  } catch (const Error& error) {
+    throw InputError(error.what());
+  }
+}
+
+inline ByteSpan get_payload(const viewcast_track_message& message) {
+  return {static_cast<const uint8_t*>(message.payload), message.payload_size};
+}
+
 // Returns false for VIEWCAST_ERROR_LIMIT, whose message viewcast_get_last_error has.
 inline bool publish_or_drop_message(TrackClient& client, ByteSpan payload, int64_t capture_time_us,
                                     int64_t capture_time_error_us = 0) {

@@ -5,6 +5,8 @@
 #include <complex>
 #include <numbers>
 
+#include "tools/audio/music_message.h"
+
 namespace viewcast::audio {
 namespace {
 
@@ -21,10 +23,12 @@ struct ToneTrack {
     std::vector<int16_t> samples(to_sample_count(kPeriod));
     for (int16_t& sample : samples)
       sample = static_cast<int16_t>(kAmplitude * std::sin(get_phase_radians(frequency_hz, sample_index++)));
-    const ByteVector packet = encoder.encode_samples(samples);
+    ByteVector packet = encoder.encode_samples(samples);
+    if (lead) packet = encode_music_message({.lead = *lead, .status = "{}", .packet = packet});
     const Duration capture_time = (capture_period * sequence++) - encoder.get_lookahead();
     if (is_lost) return;
     mixer.add_message(now, {.track = name,
+                            .format = lead ? kMusicFormat : kOpusFormat,
                             .payload = packet.data(),
                             .payload_size = packet.size(),
                             .sequence = static_cast<uint64_t>(sequence),
@@ -34,6 +38,7 @@ struct ToneTrack {
   const char* name = "a/voice";
   double frequency_hz = 400;
   Duration capture_period = kPeriod;
+  std::optional<Duration> lead;  // Of a track of music.
   AudioEncoder encoder{1, 64'000};
   int64_t sequence = 0;
   int64_t sample_index = 0;
@@ -45,6 +50,18 @@ double measure_amplitude(std::span<const int16_t> samples, double frequency_hz) 
     sum += std::polar(1.0, get_phase_radians(frequency_hz, index)) * static_cast<double>(samples[index]);
   }
   return 2 * std::abs(sum) / static_cast<double>(samples.size());
+}
+
+TEST(AudioMixerTest, PlaysMusicAtItsLeadWhateverTheDelayAndNeverLater) {
+  AudioMixer mixer(0s, 1, 100ms);
+  ToneTrack music{.lead = 500ms};
+  for (int index = 0; index < 5; ++index) music.add_message(mixer, 150ms + (index * kPeriod));
+  EXPECT_LT(std::ranges::max(mixer.take_samples(499ms)), kAmplitude / 10);
+  EXPECT_GT(std::ranges::max(mixer.take_samples(502ms)), kAmplitude / 2);
+  mixer.take_samples(700ms);
+  for (int index = 0; index < 5; ++index) music.add_message(mixer, 700ms);
+  EXPECT_EQ(std::ranges::max(mixer.take_samples(2s)), 0);
+  EXPECT_EQ(mixer.count_late_music_messages(), 5);
 }
 
 TEST(AudioMixerTest, AddsTracksAtTheirCaptureTimePlusAFixedDelay) {

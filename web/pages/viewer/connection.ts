@@ -13,6 +13,7 @@ const GATEWAY_URL = new URL(".", location.href);
 const GATEWAYS_KEY = `viewer-gateways${GATEWAY_URL.pathname.slice(0, -1)}`;
 
 export interface ConnectionListener {
+  /** A track message's capture time is on the page's clock. */
   onReport(report: WorkerReport): void;
   onInstant(instant: DecodedInstant): void;
   /** The next viewer numbers its views anew. */
@@ -75,7 +76,11 @@ export class Connection {
     this.#isConnected = false;
     this.#viewerWorker = new Worker("viewer_worker.js", { type: "module" });
     this.#decodeWorker = new Worker("decode_worker.js", { type: "module" });
+    // The page's clock less the worker's, from the report that has waited least.
+    let clockOffsetMs = Infinity;
     this.#viewerWorker.onmessage = ({ data }: MessageEvent<WorkerReport>) => {
+      if ("pollTimeMs" in data) clockOffsetMs = Math.min(clockOffsetMs, performance.now() - data.pollTimeMs);
+      if ("trackMessage" in data) data.trackMessage.captureTimeMs += clockOffsetMs;
       if ("status" in data) {
         saveGatewayUrls(data.status);
         this.#keepOfflineCopy();

@@ -8,6 +8,11 @@ export const SAMPLES_PER_SECOND = 48_000;
 export const MARGIN_SAMPLES = 0.05 * SAMPLES_PER_SECOND;
 const MAX_BUFFER_SAMPLES = 0.3 * SAMPLES_PER_SECOND;
 
+export interface Slot {
+  startIndex: number;
+  sampleCount: number;
+}
+
 export class PlayoutSchedule {
   #nextIndex = 0;
   #sequence = 0n;
@@ -16,11 +21,7 @@ export class PlayoutSchedule {
   #excessSize = 0;
 
   /** Returns when to play how many of the message's samples, or undefined to skip it. */
-  scheduleMessage(
-    nowIndex: number,
-    sequence: bigint,
-    sampleCount: number,
-  ): { startIndex: number; sampleCount: number } | undefined {
+  scheduleMessage(nowIndex: number, sequence: bigint, sampleCount: number): Slot | undefined {
     const lostCount = Number(sequence - this.#sequence - 1n) * sampleCount;
     this.#sequence = sequence;
     if (lostCount > 0 && lostCount < MARGIN_SAMPLES) this.#nextIndex += lostCount;

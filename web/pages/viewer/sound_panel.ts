@@ -1,14 +1,21 @@
-// The Sound button, and a checkbox with a level meter for each Opus track. Those of the viewer's own site start muted,
-// since a loudspeaker would feed them back into their microphone. The address holds each departure from that.
-import type { TrackInfo, TrackMessage } from "viewcast";
+// The Sound button, and a checkbox with a level meter for each audio track. Those of the viewer's own site start muted,
+// apart from music, since a loudspeaker would feed them back into their microphone. The address holds each departure
+// from that.
+import type { SiteLayout, TrackInfo, TrackMessage, ViewerStatus } from "viewcast";
 import { createElement, getElement, setText } from "../dom.js";
 import { isGuestToken, loadToken } from "../token.js";
 import { getParameter, listParameter, setParameters } from "./address.js";
+import { computeHold } from "./music_hold.js";
+import { parseMusicMessage } from "./music_message.js";
+import { MusicPanel } from "./music_panel.js";
 import { SAMPLES_PER_SECOND } from "./playout_schedule.js";
 import { TrackPlayer } from "./track_player.js";
+import type { WorkerRequest } from "./viewer_worker.js";
 
 const SILENCE_DBFS = -60;
 const METER_WINDOW_MS = 250;
+// What follows the output and the browser does not know, such as a television's processing.
+const OUTPUT_LATENCY_MS = Number(getParameter("output_latency_ms")) || 0;
 const STATE_TEXTS: Record<string, string> = {
   bandwidth: "the network is full",
   unreachable: "unreachable",
@@ -33,13 +40,22 @@ function describeTrack(row: TrackRow, info: TrackInfo | undefined, isRunning: bo
   return level < SILENCE_DBFS ? "silent" : "playing";
 }
 
+function closePlayer(row: TrackRow): void {
+  row.player?.close();
+  row.player = undefined;
+}
+
 export class SoundPanel {
   readonly #rows = new Map<string, TrackRow>();
-  readonly #setSubscriptions: (tracks: string[]) => void;
+  readonly #sendRequest: (request: WorkerRequest) => void;
+  readonly #music = new MusicPanel();
+  #musicTrack: string | undefined;
+  // Of every track, while the picture is held for as long.
+  #delayMs = 0;
   #context: AudioContext | undefined;
 
-  constructor(setSubscriptions: (tracks: string[]) => void) {
-    this.#setSubscriptions = setSubscriptions;
+  constructor(sendRequest: (request: WorkerRequest) => void) {
+    this.#sendRequest = sendRequest;
     const button = getElement("sound");
     button.onclick = () => this.#setSound(button.ariaPressed !== "true");
     this.#setSound(getParameter("sound") === "on");
@@ -52,25 +68,50 @@ export class SoundPanel {
     return this.#context !== undefined && !this.#isRunning() && this.#rows.size > 0;
   }
 
-  updateTracks(allTracks: TrackInfo[], siteName: string): void {
-    // A guest is assumed to listen away from the microphones.
-    const isOwn = (track: string) =>
-      !isGuestToken(loadToken()) && track.toLowerCase().startsWith(`${siteName}/`.toLowerCase());
-    const tracks = new Map(allTracks.filter(({ format }) => format === "opus").map((info) => [info.track, info]));
-    for (const track of tracks.keys()) {
-      if (!this.#rows.has(track)) this.#addRow(track, isOwn(track));
+  updateTracks(allTracks: TrackInfo[], status: ViewerStatus, sites: SiteLayout[]): void {
+    // Guests and the spectators of an edge, whose site is no studio, are assumed to listen away from the microphones.
+    const isAudience =
+      isGuestToken(loadToken()) || (sites.length > 0 && !sites.some(({ name }) => name === status.siteName));
+    const isOwn = (track: string) => !isAudience && track.toLowerCase().startsWith(`${status.siteName}/`.toLowerCase());
+    const tracks = new Map(
+      allTracks.filter(({ format }) => ["opus", "music"].includes(format)).map((info) => [info.track, info]),
+    );
+    for (const { track, format } of tracks.values()) {
+      if (!this.#rows.has(track)) this.#addRow(track, format === "opus" && isOwn(track));
     }
     for (const [track, row] of this.#rows) {
       setText(row.state, describeTrack(row, tracks.get(track), this.#isRunning()));
       row.meter.value = Math.max(row.player?.getPeakLevel(METER_WINDOW_MS) ?? SILENCE_DBFS, SILENCE_DBFS);
     }
     getElement("sound").hidden = this.#rows.size === 0;
-    this.#setSubscriptions([...tracks.keys()].filter((track) => this.#findAudibleRow(track)));
+    this.#musicTrack = allTracks.find(({ format, state }) => format === "music" && state !== "off_air")?.track;
+    this.#music.updatePanel(this.#musicTrack !== undefined, isAudience);
+    const isNeeded = (track: string) =>
+      this.#findAudibleRow(track) ?? (track === this.#musicTrack && this.#music.needsStatus());
+    this.#sendRequest({ subscriptions: [...tracks.keys()].filter(isNeeded) });
+    this.#updateHold(status);
   }
 
-  playMessage(message: TrackMessage): void {
-    const row = this.#findAudibleRow(message.track);
-    if (row && this.#context) (row.player ??= new TrackPlayer(this.#context)).playMessage(message);
+  /** The capture time is on the page's clock. */
+  playMessage({ track, format, payload, sequence, captureTimeMs }: TrackMessage): void {
+    const row = this.#findAudibleRow(track);
+    const player = row && this.#context ? (row.player ??= new TrackPlayer(this.#context)) : undefined;
+    const timeMs = captureTimeMs + this.#delayMs;
+    if (format === "opus") return player?.playPacket(payload, sequence, this.#delayMs > 0 ? timeMs : undefined);
+    const message = format === "music" ? parseMusicMessage(payload) : undefined;
+    if (!message) return;
+    player?.playPacket(message.packet, sequence, timeMs + message.leadMs - OUTPUT_LATENCY_MS);
+    if (message.status && track === this.#musicTrack) this.#music.addStatus(message.status, timeMs + message.leadMs);
+  }
+
+  #updateHold(status: ViewerStatus): void {
+    const mode = this.#music.getHoldMode();
+    const isHeard = this.#musicTrack !== undefined && this.#findAudibleRow(this.#musicTrack) !== undefined;
+    const hold = computeHold(mode, isHeard, this.#music.getStatus(), status);
+    this.#sendRequest({ hold });
+    const delayMs = mode === "all" ? hold.delayMs : 0;
+    if (delayMs !== this.#delayMs) this.#rows.forEach(closePlayer);
+    this.#delayMs = delayMs;
   }
 
   #isRunning(): boolean {
@@ -87,6 +128,7 @@ export class SoundPanel {
     const checkbox = createElement("input", { type: "checkbox" }) as HTMLInputElement;
     checkbox.checked = listParameter(parameter).includes(track) === isOwn;
     checkbox.onchange = () => {
+      closePlayer(row);
       const tracks = listParameter(parameter).filter((other) => other !== track);
       if (checkbox.checked === isOwn) tracks.push(track);
       setParameters({ [parameter]: tracks.join() || undefined });
@@ -94,7 +136,8 @@ export class SoundPanel {
     const meter = createElement("meter", { min: SILENCE_DBFS, max: 0, "aria-hidden": "true" }) as HTMLMeterElement;
     const state = createElement("small");
     getElement("tracks").append(createElement("label", {}, checkbox, track, meter, state));
-    this.#rows.set(track, { checkbox, meter, state });
+    const row: TrackRow = { checkbox, meter, state };
+    this.#rows.set(track, row);
   }
 
   #setSound(isOn: boolean): void {
@@ -103,10 +146,7 @@ export class SoundPanel {
       this.#context ??= new AudioContext({ sampleRate: SAMPLES_PER_SECOND });
       this.#context.onstatechange = showState;
     } else {
-      for (const row of this.#rows.values()) {
-        row.player?.close();
-        row.player = undefined;
-      }
+      this.#rows.forEach(closePlayer);
       void this.#context?.close();
       this.#context = undefined;
     }

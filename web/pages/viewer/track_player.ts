@@ -2,8 +2,9 @@
 // pages without HTTPS.
 /*! Includes opus-decoder (MIT, Ethan Halsall) with libopus (BSD-3-Clause, Xiph.Org Foundation and others). */
 import { OpusDecoder } from "opus-decoder";
-import type { TrackMessage } from "viewcast";
-import { PlayoutSchedule, SAMPLES_PER_SECOND } from "./playout_schedule.js";
+import { OutputClock } from "./output_clock.js";
+import { PlayoutSchedule, SAMPLES_PER_SECOND, type Slot } from "./playout_schedule.js";
+import { TimedSchedule } from "./timed_schedule.js";
 
 // Longer than a rest in music or speech.
 const PEAK_WINDOW_MS = 2000;
@@ -12,26 +13,35 @@ export class TrackPlayer {
   readonly #context: AudioContext;
   readonly #decoder = new OpusDecoder();
   readonly #schedule = new PlayoutSchedule();
+  readonly #timedSchedule = new TimedSchedule();
+  readonly #clock = new OutputClock();
+  readonly #output: GainNode;
   readonly #peaks: { timeMs: number; amplitude: number }[] = [];
   #isReady = false;
 
   constructor(context: AudioContext) {
     this.#context = context;
+    this.#output = new GainNode(context);
+    this.#output.connect(context.destination);
     void this.#decoder.ready.then(() => (this.#isReady = true));
   }
 
-  playMessage({ payload, sequence }: TrackMessage): void {
-    if (!this.#isReady || payload.length === 0) return;
-    const { channelData, samplesDecoded } = this.#decoder.decodeFrame(payload);
+  /** Its first sample is heard at `playTimeMs`, on the clock of `performance.now()`, or else as early as possible. */
+  playPacket(packet: Uint8Array, sequence: bigint, playTimeMs?: number): void {
+    if (!this.#isReady || packet.length === 0) return;
+    const { channelData, samplesDecoded } = this.#decoder.decodeFrame(packet);
     if (samplesDecoded < 2) return;
-    const nowIndex = Math.round(this.#context.currentTime * SAMPLES_PER_SECOND);
-    const slot = this.#schedule.scheduleMessage(nowIndex, sequence, samplesDecoded);
+    const slot = this.#findSlot(sequence, samplesDecoded, playTimeMs);
     if (!slot) return;
     const { startIndex, sampleCount } = slot;
     const buffer = this.#context.createBuffer(channelData.length, sampleCount, SAMPLES_PER_SECOND);
-    channelData.forEach((samples, channel) => buffer.getChannelData(channel).set(samples.subarray(0, sampleCount)));
+    channelData.forEach((samples, channel) => {
+      const output = buffer.getChannelData(channel);
+      output.set(samples.subarray(0, sampleCount));
+      output.fill(samples[samplesDecoded - 1] ?? 0, samplesDecoded);
+    });
     const source = new AudioBufferSourceNode(this.#context, { buffer });
-    source.connect(this.#context.destination);
+    source.connect(this.#output);
     source.start(startIndex / SAMPLES_PER_SECOND);
     this.#recordPeak(channelData);
   }
@@ -42,8 +52,20 @@ export class TrackPlayer {
     return peaks.length > 0 ? 20 * Math.log10(Math.max(...peaks.map(({ amplitude }) => amplitude))) : undefined;
   }
 
+  /** Also silences what is already scheduled. */
   close(): void {
+    this.#output.disconnect();
     void this.#decoder.ready.then(() => this.#decoder.free());
+  }
+
+  #findSlot(sequence: bigint, sampleCount: number, playTimeMs: number | undefined): Slot | undefined {
+    const nowIndex = Math.round(this.#context.currentTime * SAMPLES_PER_SECOND);
+    if (playTimeMs === undefined) return this.#schedule.scheduleMessage(nowIndex, sequence, sampleCount);
+    this.#clock.addReading(this.#context.getOutputTimestamp());
+    const dueTime = this.#clock.findContextTime(playTimeMs);
+    if (dueTime === undefined) return undefined;
+    const slot = this.#timedSchedule.scheduleMessage(Math.round(dueTime * SAMPLES_PER_SECOND), sequence, sampleCount);
+    return slot.startIndex >= nowIndex ? slot : undefined;
   }
 
   #recordPeak(channelData: Float32Array[]): void {

@@ -54,7 +54,7 @@ class ViewerPage {
   readonly #cone = new RankingCone();
   readonly #notice = new DelayedText("notice", MAX_FAILOVER_MS);
   readonly #coarseNotice = new DelayedText("coarse-notice", MAX_LAYER_JOIN_MS);
-  readonly #sound = new SoundPanel((subscriptions) => this.#connection.sendRequest({ subscriptions }));
+  readonly #sound = new SoundPanel((request) => this.#connection.sendRequest(request));
   readonly #connection: Connection;
   #access: Access = { state: "accepted" };
   #isStreamCountEdited = false;
@@ -181,7 +181,7 @@ class ViewerPage {
       showNotice(this.#describeRejection() ?? (isUnreachable ? unreachableText : getErrorMessage(report.error)));
     } else if ("status" in report) {
       this.#refreshPage(report.sites, report.status);
-      this.#sound.updateTracks(report.tracks, report.status.siteName);
+      this.#sound.updateTracks(report.tracks, report.status, report.sites);
     } else if ("trackMessage" in report) {
       this.#sound.playMessage(report.trackMessage);
     } else {

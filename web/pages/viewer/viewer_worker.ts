@@ -11,39 +11,55 @@ import {
   type Viewpoint,
 } from "viewcast";
 import { getErrorMessage } from "../dom.js";
+import { FrameHold, type Hold } from "./frame_hold.js";
 
 /** The options come first, once. Without a viewpoint, no stream is requested. */
 export type WorkerRequest =
   | { options: Omit<ViewerOptions, "onEvent">; framePort: MessagePort }
   | { viewpoint: Viewpoint | undefined; hiddenSiteNames: string[] }
-  | { subscriptions: string[] };
+  | { subscriptions: string[] }
+  | { hold: Hold };
 
 /** `pollTimeMs` and capture times are on the worker's clock. An instant's payloads go only to `framePort`. */
 export type WorkerReport =
   | { event: ViewerEvent; pollTimeMs: number; payloadSize: number }
   | { sites: SiteLayout[]; tracks: TrackInfo[]; status: ViewerStatus }
-  | { trackMessage: TrackMessage }
+  | { trackMessage: TrackMessage; pollTimeMs: number }
   | { error: unknown };
 
 const STATUS_INTERVAL_MS = 200;
 const RETRY_DELAY_MS = 1000;
 
 let viewer: Viewer | undefined;
+let frameHold: FrameHold | undefined;
 let appliedHiddenSites = "";
 
 function sendReport(report: WorkerReport): void {
   postMessage(report);
 }
 
-function forwardEvent(event: ViewerEvent, pollTimeMs: number, framePort: MessagePort): void {
+function createFrameHold(framePort: MessagePort): FrameHold {
+  const hold = new FrameHold((frames) =>
+    framePort.postMessage(
+      frames,
+      frames.flatMap((frame) => frame.layers.map(({ payload }) => payload.buffer)),
+    ),
+  );
+  framePort.onmessage = ({ data }: MessageEvent<number>) => hold.recordDecode(data);
+  return hold;
+}
+
+function forwardEvent(event: ViewerEvent, pollTimeMs: number): void {
   const layers = event.type === "instant" ? event.frames.flatMap((frame) => frame.layers) : [];
   const payloadSize = layers.reduce((sum, { payload }) => sum + payload.length, 0);
   if (event.type === "instant") {
-    framePort.postMessage(
-      event.frames,
-      layers.map(({ payload }) => payload.buffer),
-    );
-    for (const layer of [...event.frames, ...layers]) layer.payload = new Uint8Array();
+    frameHold?.addInstant(event.frames);
+    const payload = new Uint8Array();
+    event.frames = event.frames.map((frame) => ({
+      ...frame,
+      payload,
+      layers: frame.layers.map((layer) => ({ ...layer, payload })),
+    }));
   }
   sendReport({ event, pollTimeMs, payloadSize });
 }
@@ -75,10 +91,12 @@ async function handleRequest(request: WorkerRequest): Promise<void> {
     return;
   }
   if ("subscriptions" in request) return viewer?.setSubscriptions(request.subscriptions);
+  if ("hold" in request) return frameHold?.setHold(request.hold);
+  frameHold = createFrameHold(request.framePort);
   const connected = (viewer = await connectWithRetries({
     ...request.options,
-    onEvent: (event, pollTimeMs) => forwardEvent(event, pollTimeMs, request.framePort),
-    onTrackMessage: (trackMessage) => sendReport({ trackMessage }),
+    onEvent: forwardEvent,
+    onTrackMessage: (trackMessage) => sendReport({ trackMessage, pollTimeMs: performance.now() }),
   }));
   setInterval(
     () => sendReport({ sites: connected.getLayout(), tracks: connected.listTracks(), status: connected.getStatus() }),

@@ -1,0 +1,169 @@
+#include "tools/music/music_player.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "core/base/error.h"
+#include "tools/audio/opus_codec.h"
+
+namespace viewcast::music {
+
+MusicPlayer::MusicPlayer(std::vector<std::filesystem::path> paths) : paths_(std::move(paths)) {
+  const std::vector<std::filesystem::path> pieces = list_pieces(paths_);
+  piece_count_ = pieces.size();
+  if (piece_count_ != 1) return;
+  playhead_.set_piece(load_piece(pieces[0]), std::nullopt);
+  piece_number_ = 1;
+}
+
+void MusicPlayer::add_request(Request request) {
+  if (request.command.action == Action::kCancel && !request.space_time) scheduled_requests_.clear();
+  if (scheduled_requests_.size() + due_requests_.size() >= kMaxRequestCount)
+    throw InputError(fmt::format("{} commands already wait", kMaxRequestCount));
+  if (const std::optional<Duration> space_time = request.space_time) {
+    scheduled_requests_.emplace(*space_time, std::move(request));
+    ++revision_;
+  } else {
+    due_requests_.push_back(std::move(request));
+  }
+}
+
+void MusicPlayer::record_error(const std::string& error) {
+  error_ = error;
+  ++error_count_;
+  ++revision_;
+}
+
+std::vector<int16_t> MusicPlayer::render_block(Duration space_time, int64_t sample_count) {
+  std::vector<int16_t> samples;
+  for (int64_t index = 0; index < sample_count;) {
+    const auto find_next_index = [&] {
+      return scheduled_requests_.empty() ? sample_count
+                                         : audio::to_sample_count(scheduled_requests_.begin()->first - space_time);
+    };
+    while (find_next_index() <= index)
+      due_requests_.push_back(std::move(scheduled_requests_.extract(scheduled_requests_.begin()).mapped()));
+    apply_requests(space_time + std::chrono::floor<Duration>(audio::SampleDuration(index)));
+    const int64_t end_index = std::min(find_next_index(), sample_count);
+    const PlayState state = playhead_.get_state();
+    playhead_.render_samples(end_index - index, samples);
+    if (playhead_.get_state() != state) ++revision_;
+    index = end_index;
+  }
+  return samples;
+}
+
+void MusicPlayer::apply_requests(Duration space_time) {
+  for (; !due_requests_.empty(); due_requests_.pop_front()) {
+    const Request& request = due_requests_.front();
+    try {
+      if (!apply_request(request, space_time)) return;
+      if (request.command.action != Action::kStatus) {
+        error_.clear();
+        ++revision_;
+      }
+      request.on_result({});
+    } catch (const InputError& error) {
+      record_error(error.what());
+      request.on_result(error_);
+    }
+  }
+}
+
+bool MusicPlayer::apply_request(const Request& request, Duration space_time) {
+  const Command& command = request.command;
+  const bool was_paused = playhead_.get_state() == PlayState::kPaused;
+  switch (command.action) {
+    case Action::kLoad:
+      return poll_load(command.piece);
+    case Action::kPlay:
+      playhead_.start_playing();
+      break;
+    case Action::kCountIn:
+      playhead_.start_count_in(command.beat_count);
+      break;
+    case Action::kPause:
+      playhead_.pause_playing();
+      break;
+    case Action::kSeek:
+      playhead_.set_position(command.position_s);
+      break;
+    case Action::kTempo:
+      if (piece_number_ == 0) throw InputError("no piece is loaded");
+      playhead_.set_tempo(tempos_[playhead_.get_piece_name()] = command.tempo);
+      break;
+    case Action::kCancel:
+      if (request.space_time) scheduled_requests_.clear();
+      break;
+    case Action::kStatus:
+      break;
+  }
+  if (request.space_time && (was_paused || command.action == Action::kSeek))
+    playhead_.skip_samples(std::max<int64_t>(0, audio::to_sample_count(space_time - *request.space_time)));
+  return true;
+}
+
+bool MusicPlayer::poll_load(const std::string& selector) {
+  if (!loading_piece_.valid()) {
+    const std::vector<std::filesystem::path> pieces = list_pieces(paths_);
+    piece_count_ = pieces.size();
+    loading_piece_number_ = find_piece(pieces, selector) + 1;
+    loading_piece_ = std::async(std::launch::async, load_piece, pieces[loading_piece_number_ - 1]);
+  }
+  if (loading_piece_.wait_for(0s) != std::future_status::ready) return false;
+  Piece piece = loading_piece_.get();
+  const auto tempo = tempos_.find(piece.name);
+  playhead_.set_piece(std::move(piece), tempo != tempos_.end() ? std::optional(tempo->second) : std::nullopt);
+  piece_number_ = loading_piece_number_;
+  return true;
+}
+
+nlohmann::json MusicPlayer::get_status() const {
+  const auto round_seconds = [](double seconds) { return std::round(seconds * 1e4) / 1e4; };
+  nlohmann::json status{{"revision", revision_},
+                        {"state", get_state_name(playhead_.get_state())},
+                        {"piece", playhead_.get_piece_name()},
+                        {"piece_number", piece_number_},
+                        {"piece_count", piece_count_},
+                        {"position_s", round_seconds(playhead_.get_position_s())},
+                        {"duration_s", round_seconds(playhead_.get_duration_s())},
+                        {"error", error_},
+                        {"error_count", error_count_}};
+  if (const auto& tempo = playhead_.get_tempo()) {
+    status["beats_per_minute"] = tempo->beats_per_minute;
+    status["beats_per_bar"] = tempo->beats_per_bar;
+    status["first_beat_s"] = tempo->first_beat_s;
+  }
+  return status;
+}
+
+std::string MusicPlayer::describe_state() const {
+  std::string text = "no piece is loaded";
+  if (piece_number_ != 0) {
+    std::string state = get_state_name(playhead_.get_state());
+    std::ranges::replace(state, '_', ' ');
+    text = fmt::format("{}: {} at {} of {}", osc::format_untrusted_text(playhead_.get_piece_name()), state,
+                       format_position(playhead_.get_position_s()), format_position(playhead_.get_duration_s()));
+  }
+  if (const auto& tempo = playhead_.get_tempo())
+    text += fmt::format(", {} beats a minute, {} a bar", tempo->beats_per_minute, tempo->beats_per_bar);
+  if (!scheduled_requests_.empty()) {
+    text += fmt::format("; scheduled commands: {}, the first at {:.3f} s since 1970", scheduled_requests_.size(),
+                        to_seconds(scheduled_requests_.begin()->first));
+  }
+  return text;
+}
+
+std::string MusicPlayer::describe_pieces() const {
+  // The text must fit a datagram.
+  constexpr size_t kMaxListedCount = 400;
+  const std::vector<std::filesystem::path> pieces = list_pieces(paths_);
+  std::string text;
+  for (size_t index = 0; index < std::min(pieces.size(), kMaxListedCount); ++index)
+    text += fmt::format("\n{:4} {}", index + 1, osc::format_untrusted_text(pieces[index].filename().string()));
+  return pieces.size() > kMaxListedCount ? fmt::format("{}\nand {} more", text, pieces.size() - kMaxListedCount) : text;
+}
+
+}  // namespace viewcast::music

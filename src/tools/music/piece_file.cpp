@@ -1,0 +1,176 @@
+#include "tools/music/piece_file.h"
+
+#include <fmt/core.h>
+#include <sndfile.h>
+#include <soxr.h>
+#include <strings.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <memory>
+
+#include "core/base/error.h"
+#include "tools/audio/opus_codec.h"
+#include "tools/osc/osc_packet.h"
+
+namespace viewcast::music {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kBlockSampleCount = 16'384;
+constexpr int kMinSampleRate = 4000;
+constexpr int kMaxSampleRate = 768'000;
+// The length of an MP3 file without an index is an estimate, and other formats state theirs exactly.
+constexpr Duration kMaxMissingDuration = 1s;
+// The last four are listed so that loading one explains how to convert it.
+constexpr std::array kAudioExtensions{".wav",  ".flac", ".mp3", ".ogg",  ".oga", ".opus", ".aif", ".aiff",
+                                      ".aifc", ".caf",  ".w64", ".rf64", ".m4a", ".aac",  ".mp4", ".wma"};
+constexpr const char* kConversionAdvice = "convert it with `ffmpeg -i FILE -ac 2 piece.flac`";
+
+bool equals_ignoring_case(const std::string& first, const std::string& second) {
+  return strcasecmp(first.c_str(), second.c_str()) == 0;
+}
+
+bool is_audio_file(const fs::directory_entry& entry) {
+  // macOS writes a hidden "._NAME" beside each file on other systems' disks.
+  return !entry.path().filename().string().starts_with('.') && entry.is_regular_file() &&
+         std::ranges::any_of(kAudioExtensions, [&](const char* extension) {
+           return equals_ignoring_case(entry.path().extension(), extension);
+         });
+}
+
+// Converts stereo floats of any rate to the samples of a Piece.
+class Resampler {
+ public:
+  explicit Resampler(int input_rate) : input_rate_(input_rate), handle_(nullptr, soxr_delete) {
+    soxr_io_spec_t io_spec = soxr_io_spec(SOXR_FLOAT32_I, SOXR_INT16_I);
+    io_spec.flags |= SOXR_NO_DITHER;
+    handle_.reset(
+        soxr_create(input_rate, audio::kSamplesPerSecond, kChannelCount, nullptr, &io_spec, nullptr, nullptr));
+    VIEWCAST_ASSERT(handle_ != nullptr);
+  }
+
+  // An empty `input` ends the stream.
+  void append_samples(std::span<const float> input, std::vector<int16_t>& output) {
+    const size_t input_count = input.size() / kChannelCount;
+    const size_t capacity =
+        (input_count * audio::kSamplesPerSecond / input_rate_) + static_cast<size_t>(soxr_delay(handle_.get())) + 2;
+    const size_t offset = output.size();
+    output.resize(offset + (capacity * kChannelCount));
+    size_t output_count = 0;
+    const soxr_error_t error = soxr_process(handle_.get(), input.empty() ? nullptr : input.data(), input_count, nullptr,
+                                            &output[offset], capacity, &output_count);
+    VIEWCAST_ASSERT(error == nullptr);
+    output.resize(offset + (output_count * kChannelCount));
+  }
+
+ private:
+  int input_rate_;
+  std::unique_ptr<soxr, decltype(&soxr_delete)> handle_;
+};
+
+void check_format(const SF_INFO& info) {
+  if (info.channels > kChannelCount)
+    throw InputError(fmt::format("it has {} channels; {}", info.channels, kConversionAdvice));
+  if (info.samplerate < kMinSampleRate || info.samplerate > kMaxSampleRate)
+    throw InputError(
+        fmt::format("its rate is {} Hz; expected {} to {}", info.samplerate, kMinSampleRate, kMaxSampleRate));
+}
+
+std::vector<int16_t> decode_samples(SNDFILE* file, const SF_INFO& info) {
+  const auto get_seconds = [&](sf_count_t count) { return static_cast<double>(count) / info.samplerate; };
+  const auto check_length = [&](sf_count_t count) {
+    if (get_seconds(count) > to_seconds(kMaxPieceDuration))
+      throw InputError(fmt::format("it is longer than {} hours", kMaxPieceDuration / 1h));
+  };
+  const sf_count_t stated_count = info.frames == SF_COUNT_MAX ? 0 : info.frames;
+  check_length(stated_count);
+  Resampler resampler(info.samplerate);
+  std::vector<int16_t> samples;
+  samples.reserve(static_cast<size_t>(get_seconds(stated_count) + 2) * audio::kSamplesPerSecond * kChannelCount);
+  std::vector<float> block(kBlockSampleCount * info.channels);
+  std::vector<float> stereo_block;
+  sf_count_t total_count = 0;
+  for (sf_count_t count = 1; count > 0;) {
+    count = sf_readf_float(file, block.data(), kBlockSampleCount);
+    check_length(total_count += count);
+    if (sf_error(file) != SF_ERR_NO_ERROR)
+      throw InputError(fmt::format("it is damaged at {:.1f} s ({})", get_seconds(total_count), sf_strerror(file)));
+    stereo_block.resize(count * kChannelCount);
+    for (size_t index = 0; index < stereo_block.size(); ++index) {
+      const float sample = block[info.channels == 1 ? index / kChannelCount : index];
+      stereo_block[index] = std::isnan(sample) ? 0 : std::clamp(sample, -1.0F, 1.0F);
+    }
+    resampler.append_samples(stereo_block, samples);
+  }
+  const bool is_length_exact = (info.format & SF_FORMAT_TYPEMASK) != SF_FORMAT_MPEG;
+  if (is_length_exact && get_seconds(stated_count - total_count) > to_seconds(kMaxMissingDuration)) {
+    throw InputError(fmt::format("it is damaged: it ends after {:.1f} of {:.1f} s", get_seconds(total_count),
+                                 get_seconds(stated_count)));
+  }
+  if (samples.empty()) throw InputError("it has no samples");
+  return samples;
+}
+
+}  // namespace
+
+Piece load_piece(const fs::path& path) try {
+  std::error_code error;
+  if (!fs::is_regular_file(path, error)) throw InputError(error ? error.message() : "it is not a regular file");
+  SF_INFO info{};
+  const std::unique_ptr<SNDFILE, decltype(&sf_close)> file(sf_open(path.c_str(), SFM_READ, &info), sf_close);
+  if (file == nullptr && sf_error(nullptr) == SF_ERR_SYSTEM) throw InputError(sf_strerror(nullptr));
+  if (file == nullptr)
+    throw InputError(fmt::format("it is not an intact WAV, AIFF, FLAC, MP3 or Ogg file; {}", kConversionAdvice));
+  check_format(info);
+  return {.name = path.filename(), .samples = decode_samples(file.get(), info)};
+} catch (const InputError& error) {
+  throw InputError(
+      fmt::format("cannot load \"{}\": {}", osc::format_untrusted_text(path.filename().string()), error.what()));
+}
+
+std::vector<fs::path> list_pieces(const std::vector<fs::path>& paths) try {
+  std::vector<fs::path> pieces;
+  for (const fs::path& path : paths) {
+    if (!fs::is_directory(path)) {
+      pieces.push_back(path);
+      continue;
+    }
+    const ptrdiff_t first_index = std::ssize(pieces);
+    for (const fs::directory_entry& entry : fs::directory_iterator(path)) {
+      if (is_audio_file(entry)) pieces.push_back(entry.path());
+    }
+    std::sort(pieces.begin() + first_index, pieces.end());
+  }
+  return pieces;
+} catch (const fs::filesystem_error& error) {
+  throw InputError(fmt::format("cannot list the pieces: {}", error.code().message()));
+}
+
+size_t find_piece(const std::vector<fs::path>& pieces, const std::string& selector) {
+  const auto list_matches = [&](const auto& is_match) {
+    std::vector<size_t> indexes;
+    for (size_t index = 0; index < pieces.size(); ++index) {
+      if (is_match(index)) indexes.push_back(index);
+    }
+    return indexes;
+  };
+  const std::string name = fs::path(selector).filename();
+  for (const std::vector<size_t>& indexes : {
+           list_matches([&](size_t index) { return pieces[index].filename() == name; }),
+           list_matches([&](size_t index) { return equals_ignoring_case(pieces[index].filename(), name); }),
+           list_matches([&](size_t index) { return equals_ignoring_case(pieces[index].stem(), name); }),
+           list_matches([&](size_t index) { return std::to_string(index + 1) == selector; }),
+       }) {
+    if (indexes.size() == 1) return indexes[0];
+    if (indexes.empty()) continue;
+    throw InputError(fmt::format("pieces {} and {} are both named \"{}\"; give the extension or the number",
+                                 indexes[0] + 1, indexes[1] + 1, osc::format_untrusted_text(name)));
+  }
+  throw InputError(fmt::format("none of the player's {} pieces has the name or number \"{}\"", pieces.size(),
+                               osc::format_untrusted_text(selector)));
+}
+
+}  // namespace viewcast::music

@@ -1,0 +1,200 @@
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "platform/runtime/address_text.h"
+#include "sdk/client/publisher_inspection.h"
+#include "tools/audio/music_message.h"
+#include "tools/audio/opus_codec.h"
+#include "tools/music/music_commands.h"
+#include "tools/music/music_player.h"
+#include "tools/osc/osc_socket.h"
+#include "tools/osc/space_time.h"
+#include "tools/stream_io/connection_log.h"
+#include "tools/stream_io/stream_commands.h"
+#include "tools/stream_io/track_calls.h"
+
+namespace viewcast::music {
+namespace {
+
+constexpr Duration kBlockDuration = 20ms;
+constexpr Duration kStatusPeriod = 200ms;
+constexpr uint32_t kStatusBitsPerSecond = 32'000;
+// Beyond the deadline, for a receiver's output buffer.
+constexpr Duration kDefaultLeadMargin = 200ms;
+// A command that an outage has delayed for longer would surprise the dancers.
+constexpr Duration kMaxCommandAge = 5s;
+// Bounds the work between two blocks.
+constexpr int kMaxPacketsPerBlock = 100;
+
+viewcast_track_client_options make_track_options(const ServeOptions& options) {
+  return {.format = audio::kMusicFormat,
+          .bits_per_second = static_cast<uint32_t>(options.kilobits_per_second * 1020) + kStatusBitsPerSecond,
+          .messages_per_second = (1s / kBlockDuration) + 1};
+}
+
+class MusicServer {
+ public:
+  explicit MusicServer(const ServeOptions& options)
+      : options_(options),
+        player_(options.paths),
+        socket_(osc::resolve_osc_address(options.listen_address)),
+        publisher_(create_client<TrackClient>(options.connection, make_track_options(options))),
+        connection_log_(options.connection),
+        encoder_(kChannelCount, options.kilobits_per_second * 1000) {
+    if (options.viewer_credential_path.empty()) return;
+    ConnectionOptions connection = options.connection;
+    connection.credential_path = options.viewer_credential_path;
+    subscriber_.emplace(create_client<TrackClient>(connection, viewcast_track_client_options{}));
+    set_reliable_subscriptions(*subscriber_, {"*/cues", "*/page-music"});
+  }
+
+  [[noreturn]] void serve() {
+    connection_log_.wait_for_connection(publisher_);
+    const Duration deadline = get_space_deadline(*publisher_.get_handle());
+    lead_ = options_.lead_ms ? *options_.lead_ms * 1ms : std::min(deadline + kDefaultLeadMargin, audio::kMaxMusicLead);
+    write_log_line("the music player listens on {}, and sends {} ms ahead\n{}{}",
+                   format_socket_address(socket_.get_local_address()), lead_ / 1ms, player_.describe_state(),
+                   player_.describe_pieces());
+    for (Duration capture_time = read_api_clock();; capture_time += kBlockDuration) {
+      std::this_thread::sleep_for(capture_time - read_api_clock());
+      // After a stall of this process the music is where it would have been. Blocks past their deadline are not sent.
+      const int64_t expired_count = std::max<int64_t>(0, (read_api_clock() - capture_time - deadline) / kBlockDuration);
+      player_.skip_samples(audio::to_sample_count(expired_count * kBlockDuration));
+      capture_time += expired_count * kBlockDuration;
+      space_offset_ = space_clock_.read_offset(publisher_);
+      receive_commands();
+      publish_block(capture_time);
+      connection_log_.record_state(publisher_);
+    }
+  }
+
+ private:
+  void receive_commands() {
+    for (int count = 0; count < kMaxPacketsPerBlock; ++count) {
+      const std::optional<osc::Datagram> datagram = socket_.poll_datagram();
+      if (!datagram) break;
+      receive_datagram(*datagram);
+    }
+    while (const viewcast_track_message* message = subscriber_ ? subscriber_->poll_message() : nullptr)
+      receive_cue(*message);
+  }
+
+  void receive_datagram(const osc::Datagram& datagram) try {
+    for (const osc::Message& message : osc::split_packet(datagram.bytes)) {
+      // Answering an answer could loop.
+      if (message.get_address() == osc::kErrorAddress || message.get_address() == kAnswerAddress) continue;
+      if (!message.get_address().starts_with(kCommandPrefix)) {
+        throw InputError(fmt::format("{}: the player's addresses start with {}",
+                                     osc::format_untrusted_text(message.get_address()), kCommandPrefix));
+      }
+      add_command(message, "this machine", datagram.source);
+    }
+  } catch (const InputError& error) {
+    report_result("this machine", datagram.source, error.what());
+  }
+
+  void receive_cue(const viewcast_track_message& cue) {
+    std::vector<osc::Message> messages;
+    try {
+      messages = osc::split_packet(get_payload(cue));
+    } catch (const InputError&) {
+      return;  // A gap, or a cue for another program.
+    }
+    const Duration age = read_api_clock() - Duration(cue.capture_time_us);
+    for (const osc::Message& message : messages) {
+      if (!message.get_address().starts_with(kCommandPrefix)) continue;
+      try {
+        if (!message.space_time && age > kMaxCommandAge) {
+          throw InputError(fmt::format("{} arrived {:.0f} s late, and was not applied",
+                                       osc::format_untrusted_text(message.get_address()), to_seconds(age)));
+        }
+        add_command(message, cue.track, std::nullopt);
+      } catch (const InputError& error) {
+        player_.record_error(error.what());
+        report_result(cue.track, std::nullopt, error.what());
+      }
+    }
+  }
+
+  // `sender` gets one answer: at once for a command with a time, and otherwise when the command has applied.
+  void add_command(const osc::Message& message, const std::string& origin, std::optional<SocketAddress> sender) {
+    const Command command = parse_command(message);
+    if (command.action == Action::kStatus) {
+      if (sender) send_answer(*sender, kAnswerAddress, player_.describe_state() + player_.describe_pieces());
+      return;
+    }
+    if (message.space_time) osc::check_space_time(*message.space_time, read_api_clock() + space_offset_);
+    player_.add_request({.command = command,
+                         .space_time = message.space_time,
+                         .on_result = std::bind_front(&MusicServer::report_result, this, origin,
+                                                      message.space_time ? std::nullopt : sender)});
+    if (message.space_time) report_result(origin, sender, {});
+  }
+
+  void report_result(const std::string& origin, std::optional<SocketAddress> sender, const std::string& error) {
+    const std::string text = error.empty() ? player_.describe_state() : error;
+    write_log_line("from {}: {}{}", origin, error.empty() ? "" : "error: ", text);
+    if (sender) send_answer(*sender, error.empty() ? kAnswerAddress : osc::kErrorAddress, text);
+  }
+
+  void send_answer(const SocketAddress& sender, std::string_view address, const std::string& text) {
+    const std::string warning = refusal_.empty() || address != kAnswerAddress ? "" : "\nwarning: " + refusal_;
+    if (const auto error = socket_.send_datagram(osc::encode_message(address, {text + warning}), sender))
+      write_log_line("warning: cannot answer {}: {}", format_socket_address(sender), error.message());
+  }
+
+  // The decoded samples trail the encoder's input by its lookahead, so the input is rendered for that much later.
+  void publish_block(Duration capture_time) {
+    const std::string status = poll_status(capture_time);
+    const std::vector<int16_t> samples = player_.render_block(
+        capture_time + lead_ + encoder_.get_lookahead() + space_offset_, audio::to_sample_count(kBlockDuration));
+    const ByteVector message =
+        audio::encode_music_message({.lead = lead_, .status = status, .packet = encoder_.encode_samples(samples)});
+    const std::string refusal = publish_or_drop_message(publisher_, message, capture_time.count())
+                                    ? ""
+                                    : fmt::format("the music is not sent: {}", viewcast_get_last_error());
+    if (std::exchange(refusal_, refusal) != refusal)
+      write_log_line("{}", refusal.empty() ? "the music is sent again" : refusal);
+  }
+
+  // Returns the status if it is due. A flood of commands, as from a fader, stays within kStatusBitsPerSecond.
+  std::string poll_status(Duration capture_time) {
+    const bool is_changed = player_.get_revision() != sent_revision_;
+    if (capture_time < (is_changed ? status_rate_time_ : std::max(status_rate_time_, status_time_ + kStatusPeriod)))
+      return {};
+    nlohmann::json status = player_.get_status();
+    if (status["state"] != get_state_name(PlayState::kPaused))
+      status["position_s"] =
+          std::round((status["position_s"].get<double>() - to_seconds(encoder_.get_lookahead())) * 1e4) / 1e4;
+    std::string text = status.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+    sent_revision_ = player_.get_revision();
+    status_time_ = capture_time;
+    status_rate_time_ = std::max(status_rate_time_, capture_time - kStatusPeriod) +
+                        BitRate::from_bps(kStatusBitsPerSecond).get_transfer_time(static_cast<double>(text.size()));
+    return text;
+  }
+
+  ServeOptions options_;
+  MusicPlayer player_;
+  osc::Socket socket_;
+  TrackClient publisher_;
+  std::optional<TrackClient> subscriber_;
+  ConnectionLog connection_log_;
+  audio::AudioEncoder encoder_;
+  osc::SpaceClockOffset space_clock_;
+  Duration space_offset_{};
+  Duration lead_{};
+  uint64_t sent_revision_ = 0;
+  Duration status_time_ = kDistantPast.time_since_epoch();       // Of the last status.
+  Duration status_rate_time_ = kDistantPast.time_since_epoch();  // From which the rate allows another.
+  std::string refusal_;                                          // Of the last block. Empty if it was published.
+};
+
+}  // namespace
+
+void serve_music(const ServeOptions& options) {
+  MusicServer(options).serve();
+}
+
+}  // namespace viewcast::music

@@ -1,0 +1,74 @@
+#include "tools/osc/osc_socket.h"
+
+#include <fmt/core.h>
+#include <sys/socket.h>
+
+#include <array>
+
+#include "core/base/error.h"
+#include "platform/runtime/address_text.h"
+#include "platform/runtime/native_address.h"
+
+namespace viewcast::osc {
+namespace {
+
+constexpr size_t kMaxDatagramSize = 65'536;
+// Holds a burst of some thousand cues. The kernel caps it at net.core.rmem_max.
+constexpr int kReceiveBufferSize = 4 << 20;
+
+int get_family(const SocketAddress& address) {
+  return address.is_ipv4() ? AF_INET : AF_INET6;
+}
+
+}  // namespace
+
+SocketAddress resolve_osc_address(const std::string& text) {
+  const bool is_port = text.find_first_not_of("0123456789") == std::string::npos;
+  return resolve_socket_address(is_port ? "127.0.0.1:" + text : text);
+}
+
+Socket::Socket(int family)
+    : family_(family),
+      descriptor_(check_system_call(socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket")) {}
+
+Socket::Socket(const SocketAddress& local_address) : Socket(get_family(local_address)) {
+  check_system_call(setsockopt(get_descriptor(), SOL_SOCKET, SO_RCVBUF, &kReceiveBufferSize, sizeof(int)), "SO_RCVBUF");
+  const NativeAddress address = to_native_address(local_address, family_);
+  if (bind(get_descriptor(), &address.generic, sizeof(address)) < 0) {
+    throw InputError(fmt::format("cannot listen on {}: {}", format_socket_address(local_address),
+                                 std::generic_category().message(errno)));
+  }
+}
+
+Socket Socket::connect_to(const SocketAddress& peer) {
+  Socket socket(get_family(peer));
+  const NativeAddress address = to_native_address(peer, socket.family_);
+  check_system_call(connect(socket.get_descriptor(), &address.generic, sizeof(address)),
+                    format_socket_address(peer).c_str());
+  return socket;
+}
+
+std::optional<Datagram> Socket::poll_datagram() {
+  std::array<uint8_t, kMaxDatagramSize> buffer;
+  NativeAddress source{};
+  socklen_t source_size = sizeof(source);
+  const ssize_t size = recvfrom(get_descriptor(), buffer.data(), buffer.size(), 0, &source.generic, &source_size);
+  if (size < 0 && errno == EAGAIN) return std::nullopt;
+  return Datagram{.bytes = {buffer.begin(), buffer.begin() + check_system_call(size, "recvfrom")},
+                  .source = from_native_address(source)};
+}
+
+std::error_code Socket::send_datagram(ByteSpan bytes, const SocketAddress& destination) {
+  const NativeAddress address = to_native_address(destination, family_);
+  const ssize_t size = sendto(get_descriptor(), bytes.data(), bytes.size(), 0, &address.generic, sizeof(address));
+  return {size < 0 ? errno : 0, std::generic_category()};
+}
+
+SocketAddress Socket::get_local_address() const {
+  NativeAddress address{};
+  socklen_t size = sizeof(address);
+  check_system_call(getsockname(get_descriptor(), &address.generic, &size), "getsockname");
+  return from_native_address(address);
+}
+
+}  // namespace viewcast::osc

@@ -1,0 +1,171 @@
+#include "tools/music/music_player.h"
+
+#include <gmock/gmock.h>
+#include <sndfile.h>
+
+#include <fstream>
+
+#include "core/base/error.h"
+#include "support/temporary_directory.h"
+#include "tools/audio/opus_codec.h"
+
+namespace viewcast::music {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr int64_t kSecond = audio::kSamplesPerSecond;
+constexpr int16_t kLevel = 20'000;  // Of every sample of a piece. Clicks are quieter.
+
+class MusicPlayerTest : public testing::Test {
+ protected:
+  std::filesystem::path write_piece(const std::string& name, int format = SF_FORMAT_WAV | SF_FORMAT_PCM_16,
+                                    int sample_rate = kSecond, int channel_count = 2) {
+    SF_INFO info{.samplerate = sample_rate, .channels = channel_count, .format = format};
+    const std::filesystem::path path = directory_.get_path() / name;
+    SNDFILE* file = sf_open(path.c_str(), SFM_WRITE, &info);
+    const std::vector<int16_t> samples(static_cast<size_t>(sample_rate) * channel_count, kLevel);
+    for (int second = 0; second < 4; ++second) sf_write_short(file, samples.data(), std::ssize(samples));
+    sf_close(file);
+    return path;
+  }
+
+  void send_command(MusicPlayer& player, const std::string& name, const std::vector<osc::Argument>& arguments = {},
+                    std::optional<Duration> space_time = std::nullopt) {
+    player.add_request({.command = parse_command({.bytes = osc::encode_message("/viewcast/music/" + name, arguments)}),
+                        .space_time = space_time,
+                        .on_result = [this](const std::string& error) { results_.push_back(error); }});
+  }
+
+  void wait_for_results(MusicPlayer& player, size_t result_count) {
+    while (results_.size() < result_count) player.render_block(0s, 1);
+  }
+
+  TemporaryDirectory directory_;
+  std::vector<std::string> results_;
+};
+
+// The milliseconds at which a sound follows at least 1 ms of silence.
+std::vector<int64_t> list_onsets(const std::vector<int16_t>& samples) {
+  std::vector<int64_t> onsets;
+  int64_t last_index = -kSecond;
+  for (int64_t index = 0; index < std::ssize(samples) / 2; ++index) {
+    if (samples[2 * index] == 0) continue;
+    if (index - std::exchange(last_index, index) > kSecond / 1000) onsets.push_back(index * 1000 / kSecond);
+  }
+  return onsets;
+}
+
+TEST_F(MusicPlayerTest, StartsAndPausesAtTheSamplesOfTheStatedTimes) {
+  MusicPlayer player({write_piece("duet.wav")});
+  send_command(player, "pause", {}, 10s + 750ms);
+  send_command(player, "play", {}, 10s + 125ms);
+  const std::vector<int16_t> samples = player.render_block(10s, kSecond);
+  EXPECT_EQ(std::ranges::find(samples, kLevel) - samples.begin(), 2 * kSecond / 8);
+  EXPECT_EQ(std::ranges::count(samples, kLevel), 2 * kSecond * 5 / 8);
+  EXPECT_EQ(player.get_status()["position_s"], 0.625);
+}
+
+TEST_F(MusicPlayerTest, EntersWhereTheMusicWouldBeIfTheStatedTimeHasPassed) {
+  MusicPlayer player({write_piece("duet.wav")});
+  send_command(player, "play", {}, 9s);
+  player.render_block(10s, kSecond);
+  EXPECT_EQ(player.get_status()["position_s"], 2);
+  send_command(player, "play", {}, 9s);
+  player.render_block(11s, kSecond);
+  EXPECT_EQ(player.get_status()["position_s"], 3);
+}
+
+TEST_F(MusicPlayerTest, CountsInOnTheBeatsOfThePieceWhereverItEnters) {
+  MusicPlayer player({write_piece("duet.wav")});
+  send_command(player, "tempo", {120.0, 3.0, "0,25"});
+  send_command(player, "seek", {"0:01"});
+  send_command(player, "count_in");
+  const std::vector<int16_t> samples = player.render_block(0s, 2 * kSecond);
+  // The beats before 1 s are at -0.25, 0.25 and 0.75 s.
+  EXPECT_THAT(list_onsets(samples), ElementsAre(0, 500, 1000, 1250));
+  EXPECT_EQ(samples.back(), kLevel);
+  EXPECT_EQ(player.get_status()["position_s"], 1.75);
+}
+
+TEST_F(MusicPlayerTest, APauseInTheCountInReturnsToTheEntryAndTheEndRewinds) {
+  MusicPlayer player({write_piece("duet.wav")});
+  send_command(player, "seek", {3.0});
+  send_command(player, "count_in", {2.0});
+  EXPECT_THAT(list_onsets(player.render_block(0s, kSecond * 3 / 2)), ElementsAre(0, 1000));
+  send_command(player, "pause");
+  send_command(player, "play");
+  EXPECT_EQ(std::ranges::count(player.render_block(0s, 2 * kSecond), kLevel), 2 * kSecond);
+  EXPECT_EQ(player.describe_state(), "duet.wav: paused at 0:00.0 of 0:04.0");
+}
+
+TEST_F(MusicPlayerTest, CancelDiscardsScheduledCommandsAndAReleasedButtonDoesNothing) {
+  MusicPlayer player({write_piece("duet.wav")});
+  send_command(player, "play", {}, 100ms);
+  send_command(player, "cancel");
+  send_command(player, "play", {0.0});
+  EXPECT_THAT(list_onsets(player.render_block(0s, kSecond)), ElementsAre());
+}
+
+TEST_F(MusicPlayerTest, ARefusedCommandKeepsThePieceItsTempoAndItsPosition) {
+  write_piece("Pas de deux é.WAV");
+  std::ofstream(directory_.get_path() / "notes.mp3") << "not audio";
+  MusicPlayer player({directory_.get_path()});
+  send_command(player, "play");
+  send_command(player, "load", {"pas de deux é"});
+  send_command(player, "tempo", {90.0});
+  send_command(player, "seek", {1.5});
+  send_command(player, "load", {"notes"});
+  send_command(player, "load", {"../other.wav"});
+  send_command(player, "seek", {4.0});
+  wait_for_results(player, 7);
+  EXPECT_THAT(results_, ElementsAre("no piece is loaded", "", "", "", HasSubstr("cannot load \"notes.mp3\""),
+                                    HasSubstr("none of the player's 2 pieces"), HasSubstr("the piece's end, 0:04.0")));
+  EXPECT_EQ(player.describe_state(), "Pas de deux é.WAV: paused at 0:01.5 of 0:04.0, 90 beats a minute, 4 a bar");
+  send_command(player, "load", {1.0});
+  wait_for_results(player, 8);
+  EXPECT_EQ(player.get_status()["beats_per_minute"], 90);
+}
+
+TEST_F(MusicPlayerTest, MalformedCommandsNameTheirCause) {
+  MusicPlayer player({directory_.get_path()});
+  const std::vector<std::tuple<std::string, std::vector<osc::Argument>, std::string>> cases{
+      {"stop", {}, "expected one of load, play"},
+      {"seek", {}, "an argument is missing"},
+      {"seek", {"1:75"}, "expected seconds or MINUTES:SECONDS"},
+      {"seek", {"1 2"}, "expected seconds or MINUTES:SECONDS"},
+      {"seek", {NAN}, "the position is \"nan\""},
+      {"seek", {-1.0}, "the position is \"-1\""},
+      {"tempo", {0.0}, "from 30 to 400"},
+      {"tempo", {120.0, 2.5}, "expected a whole number"},
+      {"count_in", {1000.0}, "from 1 to 32"},
+      {"play", {"duet"}, "expected none"},
+      {"play", {1.0, 1.0}, "expected at most 1"},
+  };
+  for (const auto& [name, arguments, cause] : cases)
+    EXPECT_THAT([&] { send_command(player, name, arguments); }, ThrowsMessage<InputError>(HasSubstr(cause)));
+}
+
+TEST_F(MusicPlayerTest, LoadsEveryRateAndSampleFormatAtItsDurationAndLevel) {
+  for (const auto& [format, sample_rate, channel_count] : {std::tuple(SF_FORMAT_WAV | SF_FORMAT_PCM_16, 8000, 1),
+                                                           {SF_FORMAT_AIFF | SF_FORMAT_PCM_24, 44'100, 2},
+                                                           {SF_FORMAT_FLAC | SF_FORMAT_PCM_24, 192'000, 1}}) {
+    const Piece piece = load_piece(write_piece("piece", format, sample_rate, channel_count));
+    ASSERT_EQ(piece.count_samples(), 4 * kSecond) << sample_rate;
+    EXPECT_NEAR(piece.samples[kSecond], kLevel, 2);
+    EXPECT_NEAR(piece.samples[kSecond + 1], kLevel, 2);
+  }
+}
+
+TEST_F(MusicPlayerTest, RefusesSurroundSoundAndATruncatedFile) {
+  EXPECT_THAT([&] { load_piece(write_piece("surround.wav", SF_FORMAT_WAV | SF_FORMAT_PCM_16, kSecond, 6)); },
+              ThrowsMessage<InputError>(HasSubstr("it has 6 channels; convert it")));
+  const std::filesystem::path path = write_piece("half.flac", SF_FORMAT_FLAC | SF_FORMAT_PCM_16);
+  resize_file(path, file_size(path) / 2);
+  EXPECT_THAT([&] { load_piece(path); }, ThrowsMessage<InputError>(HasSubstr("it is damaged")));
+}
+
+}  // namespace
+}  // namespace viewcast::music

@@ -1,0 +1,80 @@
+// Shows the piece and its position, and the choice of what to hold.
+import { createElement, getElement, setText } from "../dom.js";
+import { getParameter, setParameters } from "./address.js";
+import { HOLD_MODES, type HoldMode } from "./music_hold.js";
+import type { MusicStatus } from "./music_message.js";
+
+const HOLD_TEXTS: Record<HoldMode, string> = {
+  off: "Show dancers at once",
+  beat: "Hold other studios to the beat",
+  bar: "Hold other studios to the bar",
+  all: "Delay the music with the picture",
+};
+// The player sends five statuses a second.
+const STATUS_TIMEOUT_MS = 3000;
+
+function formatPosition(positionS: number): string {
+  const seconds = Math.floor(Math.max(0, positionS));
+  return `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`;
+}
+
+function describeMusic(status: MusicStatus, holdMode: HoldMode): string {
+  if (!status.piece) return "No piece is loaded.";
+  const state = status.state === "counting_in" ? "counting in" : status.state;
+  const lacksTempo = (holdMode === "beat" || holdMode === "bar") && !status.beats_per_minute;
+  const remark = lacksTempo ? " Nothing is held, because the piece has no tempo." : "";
+  return `${status.piece}: ${state} at ${formatPosition(status.position_s)} of ${formatPosition(status.duration_s)}.${remark}`;
+}
+
+export class MusicPanel {
+  readonly #text = createElement("span");
+  readonly #holdSelect = createElement(
+    "select",
+    { "aria-label": "Picture and music" },
+    ...HOLD_MODES.map((mode) => createElement("option", { value: mode }, HOLD_TEXTS[mode])),
+  ) as HTMLSelectElement;
+  readonly #element = createElement(
+    "div",
+    { id: "music", role: "group", "aria-label": "Music", hidden: "" },
+    this.#text,
+    this.#holdSelect,
+  );
+  #status: MusicStatus | undefined;
+  #statusTimeMs = -Infinity;
+  #isAudience = false;
+
+  constructor() {
+    this.#holdSelect.onchange = () => setParameters({ hold: this.#holdSelect.value });
+    getElement("tracks").after(this.#element);
+  }
+
+  getHoldMode(): HoldMode {
+    return HOLD_MODES.find((mode) => mode === getParameter("hold")) ?? (this.#isAudience ? "all" : "off");
+  }
+
+  /** Whether the page needs the music's track even while it is not heard. */
+  needsStatus(): boolean {
+    return ["beat", "bar"].includes(this.getHoldMode());
+  }
+
+  getStatus(): MusicStatus | undefined {
+    return performance.now() < this.#statusTimeMs + STATUS_TIMEOUT_MS ? this.#status : undefined;
+  }
+
+  /** It takes effect at `playTimeMs`, with its sound. */
+  addStatus(status: MusicStatus, playTimeMs: number): void {
+    setTimeout(
+      () => ([this.#status, this.#statusTimeMs] = [status, performance.now()]),
+      playTimeMs - performance.now(),
+    );
+  }
+
+  updatePanel(hasMusicTrack: boolean, isAudience: boolean): void {
+    this.#isAudience = isAudience;
+    const status = this.getStatus();
+    // Spectators get no choice that they would have to understand.
+    this.#element.hidden = !hasMusicTrack || (isAudience && !this.needsStatus());
+    this.#holdSelect.value = this.getHoldMode();
+    setText(this.#text, status ? describeMusic(status, this.getHoldMode()) : "");
+  }
+}
