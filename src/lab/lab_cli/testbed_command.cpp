@@ -44,7 +44,7 @@ void run_testbed(TestbedArguments& arguments) {
   exit_with_code(testbed::get_exit_code(report));
 }
 
-void add_machine_options(CLI::App& command, testbed::MachineOptions& machines) {
+void add_machine_options(CLI::App& command, testbed::MachineOptions& machines, CLI::Option* authority) {
   CLI::App* group = command.add_option_group("Several machines");
   CLI::Option* hosts =
       group->add_option("--hosts", machines.hosts, "SITE=HOST or SITE/INDEX=HOST for every gateway, comma-separated")
@@ -54,10 +54,10 @@ void add_machine_options(CLI::App& command, testbed::MachineOptions& machines) {
             ->add_option("--only", machines.local_selectors,
                          "What this machine runs: SITE, SITE/INDEX or SITE/clients, comma-separated")
             ->delimiter(','),
-        group->add_option("--start-time", machines.start_unix_time_s, "Time 0, in seconds since 1970"),
-        group->add_option("--authority", machines.authority_file, "The authority file from `viewcast init`")}) {
+        group->add_option("--start-time", machines.start_unix_time_s, "Time 0, in seconds since 1970")}) {
     hosts->needs(option->needs(hosts));
   }
+  hosts->needs(authority);
   group->add_option("--base-port", machines.base_port, "The first of 1 + 2 x gateways UDP ports")
       ->capture_default_str()
       ->needs(hosts);
@@ -76,7 +76,10 @@ const CommandRegistration kTestbedRegistration([](CLI::App& application) {
   command->add_option("--seed", arguments->overrides.seed, "Replaces the scenario's seed");
   command->add_flag_callback(
       "--no-emulator", [arguments] { arguments->options.uses_emulator = false; }, "Use the real network between sites");
-  add_machine_options(*command, arguments->machines);
+  CLI::Option* authority =
+      command->add_option("--authority", arguments->options.authority_file,
+                          "The authority file from `viewcast init`, whose credentials may then join");
+  add_machine_options(*command, arguments->machines, authority);
   command->add_option("--web", arguments->web_site_name,
                       "Film dancers, and serve the viewer and dashboard at this site");
   command

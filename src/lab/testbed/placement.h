@@ -23,7 +23,6 @@ struct MachineOptions {
   std::vector<std::string> hosts;            // "SELECTOR=HOST", covering every gateway. A later entry wins.
   std::vector<std::string> local_selectors;  // What this machine runs.
   double start_unix_time_s = 0;              // Time 0, on the wall clock of the first gateway's machine.
-  std::filesystem::path authority_file;      // The same on every machine.
   uint16_t base_port = kDefaultBasePort;
 };
 

@@ -58,9 +58,8 @@ Duration measure_wall_clock_correction(const TestbedOptions& options, emulator::
 }
 
 Authority load_authority(const TestbedOptions& options) {
-  if (!options.machines) return Authority::create_space("testbed");
-  return Authority::parse_pem(read_file(options.machines->authority_file, kMaxFileSize),
-                              options.machines->authority_file.string());
+  if (options.authority_file.empty()) return Authority::create_space("testbed");
+  return Authority::parse_pem(read_file(options.authority_file, kMaxFileSize), options.authority_file.string());
 }
 
 // scenario.json is the scenario as run, so that no checker judges the time after an interruption.

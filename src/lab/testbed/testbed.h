@@ -11,6 +11,7 @@ struct TestbedOptions {
 
   bool uses_emulator = true;
   std::optional<MachineOptions> machines;  // Absent for a run on one machine.
+  std::filesystem::path authority_file;    // The same on every machine. If it is empty, the run has its own authority.
   DeploymentHooks hooks;
 };
 
