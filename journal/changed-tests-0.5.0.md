@@ -212,3 +212,7 @@ follows the page's wording; the server's reason is now asserted by a fetch.
   Dropped: the malformed-pose case (no pose argument exists). A missing camera is now logged and retried, not exit code 1. Added: the packaged driver.
 - test_package's `test_both_packages_pass_lintian` was renamed `test_all_packages_pass_lintian`. camera_tables_test passes an explicit zero stage, with the same expectations.
 - Nothing was loosened.
+
+## Replaced gateways
+
+`replaced_only_gateway_leaks` requires a failed `air off` to name `camera-0`; it accepted "no camera or track". The replacement now knows the camera.

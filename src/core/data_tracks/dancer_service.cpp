@@ -33,7 +33,10 @@ void DancerService::advance(TimePoint now) {
   for (const PeerId viewer : viewers_) {
     SpaceDancers dancers;
     for (const auto& [site, entry] : sites_) {
-      if (!context_.access->may_send(viewer, site, std::nullopt, entry.capture_time, entry.is_private)) continue;
+      const DataPacket header{.track = {site, std::string(kDancerTrackName)},
+                              .capture_time = entry.capture_time,
+                              .is_private = entry.is_private};
+      if (!context_.access->may_send(viewer, header)) continue;
       dancers.sites.push_back(
           {.site = site, .positions = entry.positions, .is_stage_relative = entry.is_stage_relative});
     }

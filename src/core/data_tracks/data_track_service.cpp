@@ -136,6 +136,8 @@ void DataTrackService::receive_packet(TimePoint now, PeerId peer, DataPacket pac
   const CaptureStamp stamp = translate_capture(packet, transport, peer);
   packet.capture_time = stamp.capture_time;
   packet.clock_error = stamp.clock_error;
+  packet.is_private |=
+      context_.access->needs_private_mark(packet.track.site, std::nullopt, stamp.capture_time - stamp.clock_error);
   const Duration age = now - packet.capture_time;
   const bool is_late = age > context_.config.deadline;
   if (age >= -kMaxCaptureLead) repairs_.cache_packet(packet);
@@ -284,11 +286,9 @@ void DataTrackService::update_tracks(TimePoint now) {
           !allocator_.get_viewer_copy_counts(track).contains(peer)) {
         route.state = std::max(route.state, DataTrackState::kBandwidth);
       }
-    }
-    if ((context_.access->is_off_air(std::nullopt) || context_.access->is_withheld(std::nullopt)) &&
-        context_.access->is_outside(peer)) {
-      for (DataRoute& route : catalog.routes) {
-        if (route.descriptor.get_id().site == context_.site) route.state = DataTrackState::kOffAir;
+      if (track.site == context_.site && context_.access->is_outside(peer) &&
+          (context_.access->is_off_air(std::nullopt) || context_.access->is_track_withheld(track.name))) {
+        route.state = DataTrackState::kOffAir;
       }
     }
     context_.send_state(now, peer, Topic::kDataCatalog, catalog);

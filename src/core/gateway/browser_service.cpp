@@ -269,7 +269,7 @@ void BrowserService::update_last_hop(TimePoint now, Duration heartbeat_interval)
 
 void BrowserService::send_private_sources() {
   const AccessControl& access = *context_.access;
-  PrivateSources sources{.is_site_private = access.is_source_private(std::nullopt),
+  PrivateSources sources{.is_site_private = access.is_off_air(std::nullopt),
                          .camera_exceptions = access.list_camera_exceptions()};
   if (std::exchange(private_sources_, sources) != sources) sink_->send_input(std::move(sources));
 }

@@ -97,7 +97,7 @@ StreamStatus ViewStatusBuilder::get_site_status(TimePoint now, PeerId peer, Stre
 std::optional<RefusalDetail> ViewStatusBuilder::find_access_refusal(PeerId peer, StreamId stream) const {
   const AccessControl& access = *context_.access;
   if (!access.is_permitted(peer, stream.site)) return RefusalDetail::make_not_permitted(stream.site);
-  if (stream.site == context_.site && access.is_withheld(stream.camera_index) && access.is_outside(peer))
+  if (stream.site == context_.site && access.is_camera_withheld(stream.camera_index) && access.is_outside(peer))
     return RefusalDetail::make_off_air(stream.site);
   const auto entry = directory_.get_entries().find(stream.site);
   if (entry == directory_.get_entries().end() || !entry->second.record.air_state.is_off_air(stream.camera_index) ||

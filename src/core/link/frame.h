@@ -36,7 +36,7 @@ class Frame {
   [[nodiscard]] ByteSpan get_route() const { return route_; }
   void set_route(ByteVector route) { route_ = std::move(route); }
 
-  // For the publisher, before it sends the frame.
+  // For the publisher and its gateway, before they send the frame.
   void mark_private() { info_.is_private = true; }
 
   // Stores the parts of `bytes` that are new, and returns their size. They must end at or before info.size.

@@ -1,6 +1,7 @@
 #include "core/privacy/access_control.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/wire/data_messages.h"
 
@@ -40,25 +41,35 @@ bool AccessControl::may_send(PeerId peer, SiteId source, std::optional<uint16_t>
   if (source != context_.site) return !is_private;
   const AirReplica& air = air_switch_.get_replica();
   // A publisher that was cut off during an off period could not mark what it captured then.
-  is_private = is_private || air.is_private(camera_index, earliest_capture_time) || is_withheld(camera_index);
+  is_private = is_private || air.is_private(camera_index, earliest_capture_time) ||
+               (camera_index && is_camera_withheld(*camera_index));
   return may_deliver(air.get_status(camera_index), is_private,
                      is_viewer && locator_.is_inside(peer) ? Recipient::kInsideViewer : Recipient::kOutsider);
 }
 
 bool AccessControl::may_send(PeerId peer, const DataPacket& packet) const {
-  return may_send(peer, packet.track.site, std::nullopt, packet.capture_time - packet.clock_error, packet.is_private);
+  const bool is_private =
+      packet.is_private || (packet.track.site == context_.site && is_track_withheld(packet.track.name));
+  return may_send(peer, packet.track.site, std::nullopt, packet.capture_time - packet.clock_error, is_private);
+}
+
+bool AccessControl::is_camera_withheld(uint16_t camera_index) const {
+  return std::ranges::count(std::views::values(air_switch_.get_withheld_sources()), camera_index) > 0;
+}
+
+bool AccessControl::is_track_withheld(const std::string& track_name) const {
+  const AirSwitch::SourceMap& sources = air_switch_.get_withheld_sources();
+  return !sources.empty() && sources.contains(format_track_source(track_name));
 }
 
 std::vector<uint16_t> AccessControl::list_camera_exceptions() const {
-  std::set<std::optional<uint16_t>> sources = air_switch_.get_withheld_sources();
+  std::set<std::optional<uint16_t>> sources;
+  for (const auto& [name, camera_index] : air_switch_.get_withheld_sources()) sources.insert(camera_index);
   for (const AirCommand& command : air_switch_.get_state().commands) sources.insert(command.camera_index);
-  // A withheld track hides no camera.
-  if (is_withheld(std::nullopt)) {
-    for (uint16_t index = 0; index < kMaxCamerasPerSite; ++index) sources.insert(index);
-  }
   std::vector<uint16_t> camera_indexes;
   for (const std::optional<uint16_t> source : sources) {
-    if (source && is_source_private(source) != is_source_private(std::nullopt)) camera_indexes.push_back(*source);
+    if (source && (is_off_air(source) || is_camera_withheld(*source)) != is_off_air(std::nullopt))
+      camera_indexes.push_back(*source);
   }
   return camera_indexes;
 }

@@ -39,16 +39,21 @@ class AccessControl {
                     info.is_private);
   }
   [[nodiscard]] bool may_send(PeerId peer, const DataPacket& packet) const;
+  // Whether the own site's data needs the mark, which a publisher that has missed an `off` does not set. A recorder
+  // inside the studio relies on it. A gateway that still awaits the state marks nothing.
+  [[nodiscard]] bool needs_private_mark(SiteId source, std::optional<uint16_t> camera_index,
+                                        TimePoint earliest_capture_time) const {
+    const AirReplica& air = air_switch_.get_replica();
+    return source == context_.site && air.is_private(camera_index, earliest_capture_time) &&
+           air.get_status(camera_index) != AirStatus::kOffSinceStart;
+  }
   [[nodiscard]] bool is_off_air(std::optional<uint16_t> camera_index) const {
     return air_switch_.get_state().is_off_air(camera_index);
   }
-  [[nodiscard]] bool is_withheld(std::optional<uint16_t> camera_index) const {
-    return air_switch_.is_withheld(camera_index);
-  }
-  [[nodiscard]] bool is_source_private(std::optional<uint16_t> camera_index) const {
-    return is_off_air(camera_index) || is_withheld(camera_index);
-  }
-  // The cameras for which is_source_private differs from that of the tracks.
+  // These two are for the own site's sources: see AirSwitch::get_withheld_sources.
+  [[nodiscard]] bool is_camera_withheld(uint16_t camera_index) const;
+  [[nodiscard]] bool is_track_withheld(const std::string& track_name) const;
+  // The cameras that are off the air or withheld while the tracks are on the air, or the reverse.
   [[nodiscard]] std::vector<uint16_t> list_camera_exceptions() const;
   [[nodiscard]] bool is_permitted(PeerId viewer, SiteId source) const;
   [[nodiscard]] bool is_outside(PeerId viewer) const { return locator_.is_outside(viewer); }

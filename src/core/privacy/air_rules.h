@@ -30,6 +30,8 @@ struct AirConfirmation {
   bool may_have_duplicate = false;
   size_t pending_source_count = 0;  // Those that have a session, and have not acknowledged.
   size_t silent_source_count = 0;   // Those that have not acknowledged, but need not: the gateways hide them.
+  // Other sites have sessions with this gateway, and none has one with a gateway of unconfirmed_gateways.
+  bool are_unconfirmed_gateways_offline = false;
 };
 
 enum class AirOutcome : uint8_t {
@@ -40,15 +42,13 @@ enum class AirOutcome : uint8_t {
   kConfirmed,
 };
 
-// An `off` needs every gateway and every source. An `on` needs every gateway or every source, because each passes it to
-// the others.
+// An `off` needs every gateway and every source. An `on` needs every gateway that can send to another site, or else
+// every source, because each passes it to the others.
 inline AirOutcome judge_confirmation(const AirConfirmation& confirmation, bool is_off_air) {
   if (!confirmation.is_stored) return AirOutcome::kNotStored;
-  if (confirmation.unconfirmed_gateways.empty()) {
-    if (!is_off_air) return AirOutcome::kConfirmed;
-  } else if (is_off_air || confirmation.confirmed_source_count == 0) {
-    return AirOutcome::kGatewaysMissing;
-  }
+  const bool lacks_gateway = !confirmation.unconfirmed_gateways.empty();
+  if (!is_off_air && (!lacks_gateway || confirmation.are_unconfirmed_gateways_offline)) return AirOutcome::kConfirmed;
+  if (lacks_gateway && (is_off_air || confirmation.confirmed_source_count == 0)) return AirOutcome::kGatewaysMissing;
   if (!confirmation.unconfirmed_sources.empty()) return AirOutcome::kSourcesMissing;
   const bool lacks_source = confirmation.may_have_duplicate && confirmation.confirmed_source_count == 0;
   return lacks_source ? AirOutcome::kNoSource : AirOutcome::kConfirmed;

@@ -7,15 +7,19 @@
 namespace viewcast {
 namespace {
 
+const ContactStatus kNoContact;
+
 std::string format_source(const Peer& publisher) {
   return publisher.kind == PeerKind::kCamera
              ? format_camera_source(publisher.identity.index)
-             : "track-" + make_data_track_id(publisher.identity.site_name, publisher.identity.viewer_name).name;
+             : format_track_source(
+                   make_data_track_id(publisher.identity.site_name, publisher.identity.viewer_name).name);
 }
 
 }  // namespace
 
-AirSwitch::AirSwitch(GatewayContext& context, uint64_t issuer_id) : context_(context), issuer_id_(issuer_id) {
+AirSwitch::AirSwitch(GatewayContext& context, uint64_t issuer_id)
+    : context_(context), issuer_id_(issuer_id), contact_(&kNoContact) {
   if (!context.config.starts_off_air) replica_.add_on_command(kDistantPast, std::nullopt);
   announced_state_ = get_state();
 }
@@ -32,7 +36,7 @@ void AirSwitch::remove_peer(PeerId peer) {
 }
 
 void AirSwitch::advance(TimePoint now, ProcessPhase phase, const ContactStatus& contact) {
-  contact_ = contact;
+  contact_ = &contact;
   update_withheld_sources();
   if (std::exchange(phase_, phase) != phase || sent_revision_ != replica_.get_revision()) send_reports(now);
 }
@@ -51,6 +55,10 @@ void AirSwitch::receive_report(TimePoint now, PeerId peer, ByteSpan bytes) {
 void AirSwitch::record_source(const Peer& publisher, const AirReport& report) {
   const bool is_camera = publisher.kind == PeerKind::kCamera;
   const bool is_closed = report.phase == ProcessPhase::kClosed;
+  const bool dials_every_gateway = report.dialed_address_count >= context_.config.site_gateways.size();
+  const bool is_configured = is_camera && std::ranges::count(context_.config.layout.cameras, publisher.identity.index,
+                                                             &CameraLayout::camera_index) > 0;
+  if (dials_every_gateway && !is_configured) announced_sources_.insert(format_source(publisher));
   if (is_closed && !is_camera) {
     sources_.erase(format_source(publisher));
     return;
@@ -58,16 +66,22 @@ void AirSwitch::record_source(const Peer& publisher, const AirReport& report) {
   sources_[format_source(publisher)] = {
       .state = is_closed ? SourceState::kClosed : SourceState::kOpen,
       .camera_index = is_camera ? std::optional(publisher.identity.index) : std::nullopt,
-      .dials_every_gateway = report.dialed_address_count >= context_.config.site_gateways.size()};
+      .dials_every_gateway = dials_every_gateway};
   update_withheld_sources();
 }
 
 void AirSwitch::update_withheld_sources() {
   withheld_sources_.clear();
-  if (context_.config.site_gateways.size() < 2 || !contact_.is_alone || last_on_time_ > contact_.last_contact_time)
+  const bool has_sibling = context_.config.site_gateways.size() > 1;
+  if (!contact_->is_alone || last_on_time_ > contact_->last_contact_time ||
+      (!has_sibling && !contact_->knows_other_site))
     return;
-  for (const Source& source : std::views::values(sources_)) {
-    if (!source.dials_every_gateway) withheld_sources_.insert(source.camera_index);
+  // A process that has never had contact cannot tell which sources the peers have recorded for its predecessor.
+  const bool has_lost_contact = contact_->last_contact_time != kDistantPast;
+  for (const auto& [name, source] : sources_) {
+    const bool is_unrecorded = announced_sources_.contains(name) && !contact_->recorded_source_names.contains(name);
+    if (!source.dials_every_gateway || (has_lost_contact && is_unrecorded))
+      withheld_sources_.emplace(name, source.camera_index);
   }
 }
 
@@ -106,8 +120,20 @@ bool AirSwitch::restore_ledger(TimePoint now, const AirLedger& ledger) {
   return replica_.merge_report(now, {.history = {.ledger = ledger}});
 }
 
+Duration AirSwitch::get_join_delay() const {
+  Duration max_delay{};
+  if (!context_.is_serving()) return max_delay;
+  for (const Peer& peer : std::views::values(context_.peers)) {
+    if (peer.kind != PeerKind::kRemoteGateway) continue;
+    const Duration delay = context_.forest->get_route_delay(peer.site);
+    if (delay < context_.config.deadline) max_delay = std::max(max_delay, delay);
+  }
+  return 2 * max_delay;
+}
+
 void AirSwitch::send_report(TimePoint now, PeerId peer) {
   AirReport report = replica_.make_report(now, phase_);
+  report.join_delay = get_join_delay();
   report.is_stored = stored_ledger_ == report.history.ledger;
   context_.send_state(now, peer, Topic::kAirReport, report);
 }
@@ -131,8 +157,13 @@ AirConfirmation AirSwitch::get_confirmation(const AirReceipt& receipt) const {
   }
   AirConfirmation result{.is_stored = stored_ledger_.includes_ledger(receipt.history.ledger),
                          .unconfirmed_gateways = list_unconfirmed_gateways(receipt),
-                         .may_have_duplicate = contact_.replaced_indexes.contains(context_.config.gateway_index) ||
-                                               (contact_.is_alone && contact_.knows_other_site)};
+                         .may_have_duplicate = contact_->replaced_indexes.contains(context_.config.gateway_index) ||
+                                               (contact_->is_alone && contact_->knows_other_site)};
+  const std::set<uint16_t>& connected_indexes = contact_->remotely_connected_indexes;
+  result.are_unconfirmed_gateways_offline =
+      !connected_indexes.empty() && std::ranges::none_of(result.unconfirmed_gateways, [&](uint16_t index) {
+        return connected_indexes.contains(index);
+      });
   for (const auto& [name, state] : sources) {
     const auto acknowledgement = acknowledgements.find(name);
     const bool has_session = acknowledgement != acknowledgements.end();
@@ -152,11 +183,11 @@ AirConfirmation AirSwitch::get_confirmation(const AirReceipt& receipt) const {
 
 bool AirSwitch::needs_acknowledgement(SourceState state, bool is_off_air) const {
   // The source may have restarted at a process that this gateway cannot reach.
-  if (!contact_.replaced_indexes.empty() || (contact_.is_alone && contact_.knows_other_site)) return true;
+  if (!contact_->replaced_indexes.empty() || (contact_->is_alone && contact_->knows_other_site)) return true;
   if (state == SourceState::kClosed) return false;
   if (!is_off_air) return true;  // It may need to pass the `on` to a sibling.
   // No peer could report a replacement, so the evidence is that the source has used this gateway and has not left it.
-  if (contact_.is_alone) return state != SourceState::kStored;
+  if (contact_->is_alone) return state != SourceState::kStored;
   // With starts_off_air, an `off` must hold without any disk, so no running process may keep the `on`.
   return state == SourceState::kOpen && context_.config.starts_off_air;
 }
@@ -191,7 +222,11 @@ std::map<std::string, AirSwitch::SourceState> AirSwitch::list_sources(std::optio
   for (const uint16_t index : context_.expected_camera_indexes) add_camera(index, SourceState::kStored);
   for (const CameraLayout& camera : context_.config.layout.cameras)
     add_camera(camera.camera_index, SourceState::kConfigured);
-  if (camera_index) add_camera(*camera_index, SourceState::kConfigured);
+  if (camera_index) {
+    add_camera(*camera_index, SourceState::kConfigured);
+  } else {
+    for (const std::string& name : contact_->replaced_source_names) states.emplace(name, SourceState::kStored);
+  }
   return states;
 }
 

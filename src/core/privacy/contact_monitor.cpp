@@ -1,10 +1,20 @@
 #include "core/privacy/contact_monitor.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/session/session_table.h"
 
 namespace viewcast {
+namespace {
+
+void add_names(std::set<std::string>& names, const auto& new_names) {
+  for (const std::string& name : new_names) {
+    if (names.size() < ContactReport::kMaxSourceCount) names.insert(name);
+  }
+}
+
+}  // namespace
 
 void ContactMonitor::add_gateway(PeerId peer) {
   const Peer& gateway = context_.peers.at(peer);
@@ -14,28 +24,65 @@ void ContactMonitor::add_gateway(PeerId peer) {
     entries.clear();
   const SocketAddress& address = context_.transport.get_session_table().get_address(peer);
   GatewayEntry& entry = entries.try_emplace(gateway.identity.index, GatewayEntry{.address = address}).first->second;
-  entry.is_replaced |= std::exchange(entry.address, address) != address;
-  if (entry.is_replaced && gateway.kind == PeerKind::kSibling) status_.replaced_indexes.insert(gateway.identity.index);
+  entry.peer = peer;
+  std::vector<std::string> previous_names = std::exchange(entry.source_names, {});
+  if (std::exchange(entry.address, address) != address) {
+    entry.is_replaced = true;
+    add_names(entry.replaced_source_names, previous_names);
+    if (gateway.kind == PeerKind::kSibling) {
+      status_.replaced_indexes.insert(gateway.identity.index);
+      add_names(status_.replaced_source_names, previous_names);
+    }
+  }
+  mark_site_stale(gateway.site);
 }
 
 void ContactMonitor::remove_peer(PeerId peer) {
-  reporting_peers_.erase(peer);
+  const Peer& gateway = context_.peers.at(peer);
+  if (gateway.is_client()) return;
+  connected_indexes_.erase(peer);
+  stale_peers_.erase(peer);
+  for (GatewayEntry& entry : std::views::values(gateways_.at(gateway.site))) {
+    if (entry.peer == peer) entry.peer = PeerId::kNone;
+  }
+  mark_site_stale(gateway.site);
 }
 
-void ContactMonitor::record_report(TimePoint now, PeerId peer, const std::vector<uint16_t>& replaced_indexes) {
-  reporting_peers_.insert(peer);
-  status_.replaced_indexes.insert(replaced_indexes.begin(), replaced_indexes.end());
+void ContactMonitor::mark_site_stale(SiteId site) {
+  for (const GatewayEntry& entry : std::views::values(gateways_.at(site))) {
+    if (entry.peer != PeerId::kNone) stale_peers_.insert(entry.peer);
+  }
+}
+
+void ContactMonitor::record_report(TimePoint now, PeerId peer, const ContactReport& report) {
+  connected_indexes_[peer] = report.connected_indexes;
+  status_.replaced_indexes.insert(report.replaced_indexes.begin(), report.replaced_indexes.end());
+  add_names(status_.replaced_source_names, report.replaced_source_names);
+  add_names(status_.recorded_source_names, report.recorded_source_names);
+  for (GatewayEntry& entry : std::views::values(gateways_.at(context_.peers.at(peer).site))) {
+    if (entry.peer != peer || report.source_names.size() > ContactReport::kMaxSourceCount) continue;
+    if (std::exchange(entry.source_names, report.source_names) != report.source_names) stale_peers_.insert(peer);
+  }
   update_status(now);
 }
 
-void ContactMonitor::advance(TimePoint now) {
+void ContactMonitor::advance(TimePoint now, const std::set<std::string>& source_names) {
+  if (source_names.size() != source_names_.size()) {
+    source_names_.assign(source_names.begin(), source_names.end());
+    for (const SiteId site : std::views::keys(gateways_)) mark_site_stale(site);
+  }
   if (update_timer_.poll_expiry(now)) update_status(now);
 }
 
 void ContactMonitor::update_status(TimePoint now) {
   TimePoint receive_time = kDistantPast;
-  for (const PeerId peer : reporting_peers_)
-    receive_time = std::max(receive_time, context_.transport.get_last_receive_time(peer));
+  status_.remotely_connected_indexes.clear();
+  for (const auto& [peer, indexes] : connected_indexes_) {
+    const TimePoint time = context_.transport.get_last_receive_time(peer);
+    receive_time = std::max(receive_time, time);
+    if (context_.peers.at(peer).kind == PeerKind::kRemoteGateway && time >= now - kContactTimeout)
+      status_.remotely_connected_indexes.insert(indexes.begin(), indexes.end());
+  }
   status_.last_contact_time = std::max(status_.last_contact_time, receive_time);
   status_.is_alone = receive_time < now - kContactTimeout;
   status_.knows_other_site = knows_other_site();
@@ -48,12 +95,17 @@ bool ContactMonitor::knows_other_site() const {
       entries, [this](const auto& entry) { return entry.first != context_.site && !entry.second.record.has_left; });
 }
 
-std::vector<uint16_t> ContactMonitor::list_replaced_indexes(SiteId site) const {
-  std::vector<uint16_t> indexes;
-  for (const auto& [index, entry] : gateways_.at(site)) {
-    if (entry.is_replaced) indexes.push_back(index);
+ContactReport ContactMonitor::make_report(PeerId peer) const {
+  ContactReport report{.source_names = source_names_};
+  std::set<std::string> replaced_names;
+  for (const auto& [index, entry] : gateways_.at(context_.peers.at(peer).site)) {
+    if (entry.peer == peer) report.recorded_source_names = entry.source_names;
+    if (entry.peer != PeerId::kNone) report.connected_indexes.push_back(index);
+    if (entry.is_replaced) report.replaced_indexes.push_back(index);
+    add_names(replaced_names, entry.replaced_source_names);
   }
-  return indexes;
+  report.replaced_source_names.assign(replaced_names.begin(), replaced_names.end());
+  return report;
 }
 
 }  // namespace viewcast

@@ -4,21 +4,46 @@
 // notices only that it has no contact with any gateway. The new one learns of the old one from any gateway that had a
 // session with the same site and index at another address. A restart at the same address proves that the previous
 // process has ended, and so does a site's announcement that it leaves.
+//
+// Each gateway therefore deposits the names of its sources with its peers, which pass them to its replacement.
 #pragma once
 
 #include <map>
 #include <set>
+#include <string>
 
 #include "core/gateway_context/gateway_context.h"
 #include "core/gateway_context/site_directory.h"
 
 namespace viewcast {
 
+// What one gateway tells another. Source names are those of AirConfirmation.
+struct ContactReport {
+  static constexpr size_t kMaxSourceCount = 512;
+
+  std::vector<std::string> source_names;           // The sender's AirSwitch::get_announced_sources.
+  std::vector<std::string> recorded_source_names;  // The recipient's last source_names.
+  // These three describe the gateways of the recipient's site.
+  std::vector<uint16_t> connected_indexes;
+  std::vector<uint16_t> replaced_indexes;
+  std::vector<std::string> replaced_source_names;
+
+  bool operator==(const ContactReport&) const = default;
+  static auto tie_fields(auto& self) {
+    return std::tie(self.source_names, self.recorded_source_names, self.connected_indexes, self.replaced_indexes,
+                    self.replaced_source_names);
+  }
+};
+
 struct ContactStatus {
-  TimePoint last_contact_time = kDistantPast;  // With a sibling or another site's gateway.
-  bool is_alone = true;                        // No open session has had a packet within kContactTimeout.
-  bool knows_other_site = false;               // One that is configured or announced, and has not left.
-  std::set<uint16_t> replaced_indexes;         // The own site's gateways whose previous process may still run.
+  TimePoint last_contact_time = kDistantPast;   // With a sibling or another site's gateway.
+  bool is_alone = true;                         // No open session has had a packet within kContactTimeout.
+  bool knows_other_site = false;                // One that is configured or announced, and has not left.
+  std::set<uint16_t> replaced_indexes;          // The own site's gateways whose previous process may still run.
+  std::set<std::string> replaced_source_names;  // Of those processes.
+  std::set<std::string> recorded_source_names;  // This gateway's sources that a peer has recorded.
+  // The own site's gateways with which another site has a session. Empty without a report from another site.
+  std::set<uint16_t> remotely_connected_indexes;
 };
 
 class ContactMonitor {
@@ -32,26 +57,35 @@ class ContactMonitor {
   // Call it before the directory learns the new session's records.
   void add_gateway(PeerId peer);
   void remove_peer(PeerId peer);
-  // replaced_indexes is the peer's result of list_replaced_indexes for this site. Contact counts from the first call.
-  void record_report(TimePoint now, PeerId peer, const std::vector<uint16_t>& replaced_indexes);
-  void advance(TimePoint now);
+  // Contact counts from the first call.
+  void record_report(TimePoint now, PeerId peer, const ContactReport& report);
+  // source_names only grows.
+  void advance(TimePoint now, const std::set<std::string>& source_names);
+  // The gateways for which make_report may have a new result.
+  std::set<PeerId> take_stale_peers() { return std::exchange(stale_peers_, {}); }
 
-  [[nodiscard]] std::vector<uint16_t> list_replaced_indexes(SiteId site) const;
+  [[nodiscard]] ContactReport make_report(PeerId peer) const;
   [[nodiscard]] const ContactStatus& get_status() const { return status_; }
 
  private:
   struct GatewayEntry {
     SocketAddress address;
+    PeerId peer = PeerId::kNone;  // Of its open session.
     bool is_replaced = false;
+    std::vector<std::string> source_names;
+    std::set<std::string> replaced_source_names;
   };
 
+  void mark_site_stale(SiteId site);
   void update_status(TimePoint now);
   [[nodiscard]] bool knows_other_site() const;
 
   const GatewayContext& context_;
   const SiteDirectory& directory_;
   std::map<SiteId, std::map<uint16_t, GatewayEntry>> gateways_;  // One entry for each authenticated identity.
-  std::set<PeerId> reporting_peers_;
+  std::map<PeerId, std::vector<uint16_t>> connected_indexes_;    // Of each peer that has reported.
+  std::vector<std::string> source_names_;
+  std::set<PeerId> stale_peers_;
   ContactStatus status_;
   IntervalTimer update_timer_{50ms};
 };

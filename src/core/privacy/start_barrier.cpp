@@ -16,7 +16,7 @@ void StartBarrier::remove_peer(PeerId peer) {
 
 void StartBarrier::send_report(TimePoint now, PeerId peer) {
   StartReport report = sent_report_;
-  report.replaced_indexes = contact_.list_replaced_indexes(context_.peers.at(peer).site);
+  report.contact = contact_.make_report(peer);
   context_.send_state(now, peer, Topic::kStartReport, report);
 }
 
@@ -24,11 +24,11 @@ void StartBarrier::receive_report(TimePoint now, PeerId peer, ByteSpan bytes) {
   const auto answer = context_.parse_message<StartReport>(bytes);
   if (!answer) return;
   answers_[peer] = *answer;
-  contact_.record_report(now, peer, answer->replaced_indexes);
+  contact_.record_report(now, peer, answer->contact);
 }
 
 void StartBarrier::advance(TimePoint now) {
-  contact_.advance(now);
+  contact_.advance(now, air_switch_.get_announced_sources());
   start_time_ = std::min(start_time_, now);
   report_.revocation_version = security_.get_revocation_version();
   report_.site_count = directory_.get_entries().size();
@@ -40,7 +40,9 @@ void StartBarrier::advance(TimePoint now) {
   // A replaced gateway's list may be stale, so it reports the wait of a starting one.
   const StartReport waiting_report{.revocation_version = report_.revocation_version, .site_count = report_.site_count};
   const StartReport& report = last_peer_before_notice_ ? waiting_report : report_;
-  if (std::exchange(sent_report_, report) == report) return;
+  const bool is_unchanged = std::exchange(sent_report_, report) == report;
+  for (const PeerId peer : contact_.take_stale_peers()) send_report(now, peer);
+  if (is_unchanged) return;
   for (const auto& [peer, entry] : context_.peers) {
     if (!entry.is_client()) send_report(now, peer);
   }

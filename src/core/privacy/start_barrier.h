@@ -29,13 +29,13 @@ struct StartReport {
   bool has_heard_every_site = false;  // All of them have answered, and the sender started only seconds ago.
   bool awaits_revocations = true;
   uint64_t revocation_version = 0;
-  uint64_t site_count = 0;                 // In the sender's directory.
-  std::vector<uint16_t> replaced_indexes;  // Of the recipient's site: see ContactMonitor.
+  uint64_t site_count = 0;  // In the sender's directory.
+  ContactReport contact;
 
   bool operator==(const StartReport&) const = default;
   static auto tie_fields(auto& self) {
     return std::tie(self.awaits_peers, self.has_heard_every_site, self.awaits_revocations, self.revocation_version,
-                    self.site_count, self.replaced_indexes);
+                    self.site_count, self.contact);
   }
 };
 

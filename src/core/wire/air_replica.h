@@ -55,9 +55,11 @@ struct AirReport {
   ProcessPhase phase = ProcessPhase::kStarting;
   bool is_stored = false;             // The ledger is on the sending gateway's disk.
   uint64_t dialed_address_count = 0;  // How many gateway addresses the sending publisher has.
+  Duration join_delay{};  // From an `on` until the farthest site's subscriptions are back at the sending gateway.
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.history, self.on_air_durations, self.phase, self.is_stored, self.dialed_address_count);
+    return std::tie(self.history, self.on_air_durations, self.phase, self.is_stored, self.dialed_address_count,
+                    self.join_delay);
   }
 };
 

@@ -146,7 +146,14 @@ std::optional<HttpResponse> AirEndpoint::poll_command(const Command& command, co
     case AirOutcome::kConfirmed:
       break;
   }
-  return describe_state();
+  HttpResponse response = describe_state();
+  if (const auto& indexes = air_switch.get_contact_status().replaced_indexes; command.is_off_air && !indexes.empty()) {
+    response.body += fmt::format(
+        "Confirmed by the current gateways and every source that they know. Gateway {} has changed its address, and "
+        "its previous process has not confirmed: make sure that it is stopped\n",
+        fmt::join(indexes, ", "));
+  }
+  return response;
 }
 
 HttpResponse AirEndpoint::describe_state() {

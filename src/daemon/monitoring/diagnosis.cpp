@@ -41,7 +41,8 @@ std::vector<Problem> diagnose_absent_sites(const GatewayStatus& own, const std::
         });
   };
   for (const std::string& name : own.departed_site_names) {
-    add_site("site_stopped", Severity::kCritical, name, "all of its gateways were stopped or revoked",
+    add_site("site_stopped", Severity::kCritical, name,
+             "its gateways were stopped, or each of their credentials that this gateway knows is revoked",
              "Unless the site has closed, run `systemctl start viewcast-gateway` on its gateways.");
   }
   for (const std::string& name : own.unknown_site_names) {
@@ -134,7 +135,7 @@ std::vector<Problem> diagnose_space(const SpaceStatus& status, const std::set<St
          .description = fmt::format("gateway {} refuses outside viewers, because it may have missed an `air off`",
                                     status.gateway.gateway_index),
          .remedy = "Reconnect it to another gateway. If the site should be on the air, run `viewcast air on` on it. "
-                   "Give every camera and track the addresses of all the site's gateways, so that this cannot recur.",
+                   "Give every camera and track the addresses of all the site's gateways.",
          .evidence = Evidence::kSetting});
   }
   for (const GatewayStatus* gateway : gateways)

@@ -1,11 +1,17 @@
 #include "sdk/client/air_follower.h"
 
+#include <algorithm>
 #include <ranges>
 #include <utility>
 
 #include "core/wire/codec.h"
 
 namespace viewcast {
+namespace {
+
+constexpr Duration kMaxJoinDelay = 1s;
+
+}  // namespace
 
 AirFollower::AirFollower(Transport& transport, const Identity& identity)
     : transport_(transport),
@@ -13,16 +19,21 @@ AirFollower::AirFollower(Transport& transport, const Identity& identity)
 
 void AirFollower::add_gateway(TimePoint now, PeerId gateway, size_t dialed_address_count) {
   dialed_address_count_ = dialed_address_count;
-  gateways_.insert(gateway);
+  gateways_.try_emplace(gateway);
   send_reports(now);
 }
 
-void AirFollower::receive_report(TimePoint now, ByteSpan bytes) {
+void AirFollower::receive_report(TimePoint now, PeerId gateway, ByteSpan bytes) {
   const uint64_t previous_revision = replica_.get_revision();
   const auto report = decode_message<AirReport>(bytes);
   if (!report || !replica_.merge_report(now, *report)) return;
+  gateways_[gateway] = std::clamp<Duration>(report->join_delay, 0us, kMaxJoinDelay);
   is_informed_ |= report->phase == ProcessPhase::kRunning;
   if (replica_.get_revision() != previous_revision) send_reports(now);
+}
+
+Duration AirFollower::get_join_delay() const {
+  return gateways_.empty() ? 0us : std::ranges::max(std::views::values(gateways_));
 }
 
 void AirFollower::report_closure(TimePoint now) {
@@ -32,7 +43,8 @@ void AirFollower::report_closure(TimePoint now) {
 void AirFollower::send_reports(TimePoint now) {
   AirReport report = replica_.make_report(now, phase_);
   report.dialed_address_count = dialed_address_count_;
-  for (const PeerId gateway : gateways_) transport_.set_state(now, gateway, Topic::kAirReport, encode_message(report));
+  for (const PeerId gateway : std::views::keys(gateways_))
+    transport_.set_state(now, gateway, Topic::kAirReport, encode_message(report));
 }
 
 void PictureHistory::record_frame(const FrameInfo& info, Duration lookahead, Duration retention_time) {

@@ -6,7 +6,7 @@
 #pragma once
 
 #include <array>
-#include <set>
+#include <map>
 
 #include "core/link/transport.h"
 #include "core/wire/air_replica.h"
@@ -19,7 +19,7 @@ class AirFollower {
 
   void add_gateway(TimePoint now, PeerId gateway, size_t dialed_address_count);
   void remove_gateway(PeerId gateway) { gateways_.erase(gateway); }
-  void receive_report(TimePoint now, ByteSpan bytes);
+  void receive_report(TimePoint now, PeerId gateway, ByteSpan bytes);
   // Tells the gateways that a later `air off` need not wait for this publisher.
   void report_closure(TimePoint now);
 
@@ -29,13 +29,15 @@ class AirFollower {
   [[nodiscard]] bool is_private(TimePoint earliest_capture_time) const {
     return !is_informed_ || replica_.is_private(camera_index_, earliest_capture_time);
   }
+  // Frames stay private for this long after an `on`, because other sites could not get them within the deadline.
+  [[nodiscard]] Duration get_join_delay() const;
 
  private:
   void send_reports(TimePoint now);
 
   Transport& transport_;
   std::optional<uint16_t> camera_index_;
-  std::set<PeerId> gateways_;
+  std::map<PeerId, Duration> gateways_;  // With the join_delay of its last report.
   size_t dialed_address_count_ = 0;
   AirReplica replica_;
   ProcessPhase phase_ = ProcessPhase::kRunning;

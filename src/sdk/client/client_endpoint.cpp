@@ -154,7 +154,7 @@ void ClientEndpoint::on_message(TimePoint now, PeerId peer, Topic topic, ByteSpa
     const ByteVector digest = encode_message(host_.security->get_revocations().get_digest());
     for (const PeerId gateway : gateways_) transport_.set_state(now, gateway, Topic::kRevocationDigest, digest, false);
   }
-  if (topic == Topic::kAirReport) air_follower_.receive_report(now, message);
+  if (topic == Topic::kAirReport) air_follower_.receive_report(now, peer, message);
   if (topic == Topic::kEdgeOffer) edge_selector_.receive_offer(now, peer, message);
   has_unhandled_input_ = true;
   on_gateway_message(now, peer, topic, message);

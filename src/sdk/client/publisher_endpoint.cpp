@@ -281,15 +281,16 @@ void PublisherEndpoint::send_new_frames(TimePoint now, const GatewayState& activ
 void PublisherEndpoint::apply_air_state(Frame& frame) {
   const FrameInfo& info = frame.get_info();
   const AirFollower& air = get_air_follower();
+  const auto is_private = [&air](TimePoint time) { return air.is_private(time - air.get_join_delay()); };
   // Just after an `on`, the lower layers wait for the key frame of the top one, so that no frame leaves incomplete.
   FrameInfo deciding_info = info;
-  if (air.is_private(info.capture_time - lookahead_ - kJointKeyframeTimeout))
+  if (is_private(info.capture_time - lookahead_ - kJointKeyframeTimeout))
     deciding_info.track.layer = std::max<uint8_t>(info.track.layer, envelope_.layer_count - 1);
-  if (!air.is_private(pictures_.find_oldest_picture_time(deciding_info))) return;
+  if (!is_private(pictures_.find_oldest_picture_time(deciding_info))) return;
   if (!info.is_private && info.track.layer == 0) ++envelope_.private_frame_count;
   frame.mark_private();
   // Only its decode chain keeps this layer private.
-  if (!air.is_private(info.capture_time - info.clock_error - lookahead_)) layers_.record_request({.track = info.track});
+  if (!is_private(info.capture_time - info.clock_error - lookahead_)) layers_.record_request({.track = info.track});
 }
 
 void PublisherEndpoint::update_advice_limits(TimePoint now, PeerId gateway) {

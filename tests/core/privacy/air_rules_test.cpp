@@ -44,6 +44,7 @@ TEST(AirRules, AnOffNeedsEveryGatewayAndSourceAndAnOnNeedsEither) {
       {{true, {1}, {}, 0}, kGatewaysMissing, kGatewaysMissing},
       {{true, {1}, {"camera-1"}, 0}, kGatewaysMissing, kGatewaysMissing},
       {{true, {1}, {"camera-1"}, 1}, kGatewaysMissing, kSourcesMissing},
+      {{true, {1}, {"camera-1"}, 0, false, 0, 0, true}, kGatewaysMissing, kConfirmed},
   };
   for (size_t index = 0; index < rows.size(); ++index) {
     EXPECT_EQ(judge_confirmation(rows[index].confirmation, true), rows[index].off_outcome) << "row " << index;

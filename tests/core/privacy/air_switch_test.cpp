@@ -171,6 +171,31 @@ TEST_P(AirSwitchTest, AnOnThatReachesNeitherTheSiblingNorEveryCameraIsNotConfirm
   EXPECT_EQ(run_command(0, false), AirOutcome::kSourcesMissing);
 }
 
+TEST_P(AirSwitchTest, AnOnNeedsNoSiblingThatTheOtherSitesHaveLost) {
+  confirm_command(0, true);
+  network_.kill_node(*gateways_[1]);
+  for (const size_t index : {0, 1}) cut_camera(index);
+  run_for(15s);
+  confirm_command(0, false);
+  cut_paths_.clear();
+  EXPECT_THAT(publish_after_settling(), ElementsAre(kFrameCount, kFrameCount));
+}
+
+TEST_P(AirSwitchTest, TheGatewayMarksTheFramesOfACameraThatHasMissedAnOff) {
+  confirm_command(0, false);
+  publish_frames();
+  std::vector<bool> marks;
+  for (GatewayNode* node : gateways_)
+    node->gateway.set_frame_observer(
+        [&](TimePoint /*now*/, const FrameInfo& info) { marks.push_back(info.is_private); });
+  network_.is_reachable = [](const SocketAddress& /*source*/, const SocketAddress& destination) {
+    return destination != get_camera_address(0);
+  };
+  run_command(0, true);
+  publish_frames(1);
+  EXPECT_THAT(marks, ElementsAre(true, true));
+}
+
 TEST_P(AirSwitchTest, AnOnCannotEndAnOffThatItsGatewayHasNotSeen) {
   confirm_command(0, true);
   cut_siblings();

@@ -145,6 +145,28 @@ TEST_F(ContactTest, AReplacementNeedsEveryCameraIfThePreviousProcessMayRun) {
   EXPECT_EQ(run_off_command(replacement), AirOutcome::kNoSource);
 }
 
+TEST_F(ContactTest, AReplacementNamesASourceThatOnlyThePreviousProcessKnew) {
+  expected_cameras_.clear();
+  start_clients(start_gateway(0, 1), 1);
+  EXPECT_TRUE(is_guest_served_after(3s));
+  cut_off_gateway();
+  GatewayNode& replacement = start_gateway(0, 1, 5);
+  EXPECT_TRUE(is_guest_served_after(5s));
+  EXPECT_EQ(run_off_command(replacement), AirOutcome::kSourcesMissing);
+  EXPECT_THAT(confirmation_.unconfirmed_sources, ElementsAre("camera-0"));
+}
+
+TEST_F(ContactTest, AGatewayWithoutContactWithholdsASourceThatNoPeerHasRecorded) {
+  expected_cameras_.clear();
+  GatewayNode& gateway = start_gateway(0, 1);
+  cut_addresses_ = {make_address(1, 0)};
+  start_clients(gateway, 1);
+  EXPECT_FALSE(is_guest_served_after(ContactMonitor::kContactTimeout + 200ms));
+  EXPECT_TRUE(gateway.get_status().refuses_outside_viewers);
+  gateway.gateway.get_air_switch().apply_command(gateway.get_time(), /*is_off_air=*/false, {});
+  EXPECT_TRUE(is_guest_served_after(2s));
+}
+
 TEST_F(ContactTest, AReplacementNeedsNoAbsentCameraIfTheSiteHadLeft) {
   GatewayNode& gateway = start_gateway(0, 1);
   gateway.gateway.request_stop(gateway.get_time());

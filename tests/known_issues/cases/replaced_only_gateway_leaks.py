@@ -33,8 +33,8 @@ def check_leak():
     result = run_viewcast("air", "off", "http://127.0.0.1:8012", check=False)
     time.sleep(6)
     frame_count = log.count_frames("a/0", 5)
-    is_correct = frame_count == 0 if result.returncode == 0 else "no camera or track" in result.stdout + result.stderr
-    return is_correct, "a failure for lack of a source, or no frame", f"{result.returncode} and {frame_count} frames"
+    is_correct = frame_count == 0 if result.returncode == 0 else "by camera-0" in result.stderr
+    return is_correct, "a failure that names the camera, or no frame", f"{result.returncode} and {frame_count} frames"
 
 
 run_case(check_leak)

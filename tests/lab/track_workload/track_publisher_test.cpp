@@ -20,7 +20,7 @@ TEST(TrackPublisherTest, CountsTheMessagesThatNoGatewayHasAcknowledged) {
   publisher.add_gateway(peer.get_time(), peer.gateway);
   viewer.send_state(Topic::kDataRequest, DataRequest{{descriptor.get_id()}});
   network.run_for(3s);
-  air.receive_report(peer.get_time(), peer.messages.at(Topic::kAirReport));
+  air.receive_report(peer.get_time(), peer.gateway, peer.messages.at(Topic::kAirReport));
 
   const auto publish_message = [&](size_t size) {
     EXPECT_FALSE(publisher.queue_message(peer.get_time(), ByteVector(size), peer.get_time(), 0us));
