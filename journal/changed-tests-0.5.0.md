@@ -216,3 +216,5 @@ follows the page's wording; the server's reason is now asserted by a fetch.
 ## Replaced gateways
 
 `replaced_only_gateway_leaks` requires a failed `air off` to name `camera-0`; it accepted "no camera or track". The replacement now knows the camera.
+LOOSENED: `ASiteWithoutPeersNeedsOnlyACameraThatHasNeverConnected` required an `air off --camera` to wait for a camera that no file lists, which the
+external script `air_off_refuses_bundled_camera` calls a bug. It now requires that of a listed camera.

@@ -58,8 +58,8 @@ withholds only the others from outside viewers. The rule has no stored state, so
   had subscribed again, and the limiter delayed the next. Keeping the whole frame private until the key frame leaves no gap at
   a one-way delay of 40 ms. At 170 ms, 3 frames are still lost and 2 are incomplete, because the subscription takes three
   one-way delays. Only subscriptions that outlast the off period would avoid that, and they would reserve bandwidth for it.
-  Publishers now keep frames private for one more round trip to the farthest site. In
+  Publishers now keep frames private for one more round trip to the farthest site, less half of the slack of its deadline. In
   `distant_take_loses_frames_after_air_on`, with two off periods at 170 ms, that changed 5 lost frames to 0, and 77 withheld
-  frames to 87. Near viewers outside the studio get their first frame that much later.
+  frames to 87 (measured without the slack). Near viewers outside the studio get their first frame that much later.
 
 [replaced-gateways.md](replaced-gateways.md) continues this entry.

@@ -128,7 +128,8 @@ Duration AirSwitch::get_join_delay() const {
     const Duration delay = context_.forest->get_route_delay(peer.site);
     if (delay < context_.config.deadline) max_delay = std::max(max_delay, delay);
   }
-  return 2 * max_delay;
+  // The cache covers a frame for as long as its deadline has slack. Half of that slack is left for sending it.
+  return std::max<Duration>(0us, (2 * max_delay) - ((context_.config.deadline - max_delay) / 2));
 }
 
 void AirSwitch::send_report(TimePoint now, PeerId peer) {
@@ -223,7 +224,7 @@ std::map<std::string, AirSwitch::SourceState> AirSwitch::list_sources(std::optio
   for (const CameraLayout& camera : context_.config.layout.cameras)
     add_camera(camera.camera_index, SourceState::kConfigured);
   if (camera_index) {
-    add_camera(*camera_index, SourceState::kConfigured);
+    add_camera(*camera_index, SourceState::kStored);
   } else {
     for (const std::string& name : contact_->replaced_source_names) states.emplace(name, SourceState::kStored);
   }

@@ -68,14 +68,15 @@ class AirSwitch {
   [[nodiscard]] const SourceMap& get_withheld_sources() const { return withheld_sources_; }
   // The sources that the peers must record: those that have dialed every gateway, except for the cameras of the file.
   [[nodiscard]] const std::set<std::string>& get_announced_sources() const { return announced_sources_; }
+  [[nodiscard]] bool has_taken_on_command() const { return last_on_time_ != kDistantPast; }
   [[nodiscard]] const ContactStatus& get_contact_status() const { return *contact_; }
   [[nodiscard]] bool has_report(PeerId peer) const { return reports_.at(peer).has_value(); }
   [[nodiscard]] AirConfirmation get_confirmation(const AirReceipt& receipt) const;
 
  private:
   enum class SourceState : uint8_t {
-    kConfigured,  // It has never connected to this gateway.
-    kStored,      // It has connected only to an earlier process of this gateway.
+    kConfigured,  // The gateway's file lists it, and it has never connected to this gateway.
+    kStored,      // Only an earlier process of this gateway, or the command, names it.
     kOpen,        // It has connected, and may be running, with or without a session.
     kClosed,      // It has reported ProcessPhase::kClosed.
   };

@@ -25,6 +25,7 @@ void ContactMonitor::add_gateway(PeerId peer) {
   const SocketAddress& address = context_.transport.get_session_table().get_address(peer);
   GatewayEntry& entry = entries.try_emplace(gateway.identity.index, GatewayEntry{.address = address}).first->second;
   entry.peer = peer;
+  entry.requests_connected_indexes = false;
   std::vector<std::string> previous_names = std::exchange(entry.source_names, {});
   if (std::exchange(entry.address, address) != address) {
     entry.is_replaced = true;
@@ -61,14 +62,19 @@ void ContactMonitor::record_report(TimePoint now, PeerId peer, const ContactRepo
   add_names(status_.recorded_source_names, report.recorded_source_names);
   for (GatewayEntry& entry : std::views::values(gateways_.at(context_.peers.at(peer).site))) {
     if (entry.peer != peer || report.source_names.size() > ContactReport::kMaxSourceCount) continue;
-    if (std::exchange(entry.source_names, report.source_names) != report.source_names) stale_peers_.insert(peer);
+    entry.source_names = report.source_names;
+    entry.requests_connected_indexes = report.requests_connected_indexes;
+    stale_peers_.insert(peer);
   }
   update_status(now);
 }
 
-void ContactMonitor::advance(TimePoint now, const std::set<std::string>& source_names) {
-  if (source_names.size() != source_names_.size()) {
-    source_names_.assign(source_names.begin(), source_names.end());
+void ContactMonitor::advance(TimePoint now, const std::set<std::string>& source_names,
+                             bool requests_connected_indexes) {
+  if (source_names.size() != own_report_.source_names.size() ||
+      requests_connected_indexes != own_report_.requests_connected_indexes) {
+    own_report_ = {.source_names = {source_names.begin(), source_names.end()},
+                   .requests_connected_indexes = requests_connected_indexes};
     for (const SiteId site : std::views::keys(gateways_)) mark_site_stale(site);
   }
   if (update_timer_.poll_expiry(now)) update_status(now);
@@ -96,14 +102,19 @@ bool ContactMonitor::knows_other_site() const {
 }
 
 ContactReport ContactMonitor::make_report(PeerId peer) const {
-  ContactReport report{.source_names = source_names_};
+  ContactReport report = own_report_;
+  bool lists_connected_indexes = false;
   std::set<std::string> replaced_names;
   for (const auto& [index, entry] : gateways_.at(context_.peers.at(peer).site)) {
-    if (entry.peer == peer) report.recorded_source_names = entry.source_names;
+    if (entry.peer == peer) {
+      report.recorded_source_names = entry.source_names;
+      lists_connected_indexes = entry.requests_connected_indexes;
+    }
     if (entry.peer != PeerId::kNone) report.connected_indexes.push_back(index);
     if (entry.is_replaced) report.replaced_indexes.push_back(index);
     add_names(replaced_names, entry.replaced_source_names);
   }
+  if (!lists_connected_indexes) report.connected_indexes.clear();
   report.replaced_source_names.assign(replaced_names.begin(), replaced_names.end());
   return report;
 }

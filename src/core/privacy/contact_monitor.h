@@ -23,6 +23,7 @@ struct ContactReport {
 
   std::vector<std::string> source_names;           // The sender's AirSwitch::get_announced_sources.
   std::vector<std::string> recorded_source_names;  // The recipient's last source_names.
+  bool requests_connected_indexes = false;         // From the sender's first `air on`, which alone needs them.
   // These three describe the gateways of the recipient's site.
   std::vector<uint16_t> connected_indexes;
   std::vector<uint16_t> replaced_indexes;
@@ -30,8 +31,8 @@ struct ContactReport {
 
   bool operator==(const ContactReport&) const = default;
   static auto tie_fields(auto& self) {
-    return std::tie(self.source_names, self.recorded_source_names, self.connected_indexes, self.replaced_indexes,
-                    self.replaced_source_names);
+    return std::tie(self.source_names, self.recorded_source_names, self.requests_connected_indexes,
+                    self.connected_indexes, self.replaced_indexes, self.replaced_source_names);
   }
 };
 
@@ -59,8 +60,8 @@ class ContactMonitor {
   void remove_peer(PeerId peer);
   // Contact counts from the first call.
   void record_report(TimePoint now, PeerId peer, const ContactReport& report);
-  // source_names only grows.
-  void advance(TimePoint now, const std::set<std::string>& source_names);
+  // These are as in ContactReport. source_names only grows.
+  void advance(TimePoint now, const std::set<std::string>& source_names, bool requests_connected_indexes);
   // The gateways for which make_report may have a new result.
   std::set<PeerId> take_stale_peers() { return std::exchange(stale_peers_, {}); }
 
@@ -72,6 +73,7 @@ class ContactMonitor {
     SocketAddress address;
     PeerId peer = PeerId::kNone;  // Of its open session.
     bool is_replaced = false;
+    bool requests_connected_indexes = false;
     std::vector<std::string> source_names;
     std::set<std::string> replaced_source_names;
   };
@@ -84,7 +86,7 @@ class ContactMonitor {
   const SiteDirectory& directory_;
   std::map<SiteId, std::map<uint16_t, GatewayEntry>> gateways_;  // One entry for each authenticated identity.
   std::map<PeerId, std::vector<uint16_t>> connected_indexes_;    // Of each peer that has reported.
-  std::vector<std::string> source_names_;
+  ContactReport own_report_;                                     // The fields that are the same for every recipient.
   std::set<PeerId> stale_peers_;
   ContactStatus status_;
   IntervalTimer update_timer_{50ms};

@@ -28,7 +28,7 @@ void StartBarrier::receive_report(TimePoint now, PeerId peer, ByteSpan bytes) {
 }
 
 void StartBarrier::advance(TimePoint now) {
-  contact_.advance(now, air_switch_.get_announced_sources());
+  contact_.advance(now, air_switch_.get_announced_sources(), air_switch_.has_taken_on_command());
   start_time_ = std::min(start_time_, now);
   report_.revocation_version = security_.get_revocation_version();
   report_.site_count = directory_.get_entries().size();

@@ -55,7 +55,7 @@ struct AirReport {
   ProcessPhase phase = ProcessPhase::kStarting;
   bool is_stored = false;             // The ledger is on the sending gateway's disk.
   uint64_t dialed_address_count = 0;  // How many gateway addresses the sending publisher has.
-  Duration join_delay{};  // From an `on` until the farthest site's subscriptions are back at the sending gateway.
+  Duration join_delay{};  // From an `on` until the first frame that the sending gateway can get to every site.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.history, self.on_air_durations, self.phase, self.is_stored, self.dialed_address_count,

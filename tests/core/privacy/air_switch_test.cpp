@@ -169,14 +169,19 @@ TEST_P(AirSwitchTest, AnOnThatReachesNeitherTheSiblingNorEveryCameraIsNotConfirm
   cut_camera(0, {0});
   EXPECT_EQ(run_command(0, false, 0), AirOutcome::kGatewaysMissing);
   EXPECT_EQ(run_command(0, false), AirOutcome::kSourcesMissing);
+  run_for(200ms);
+  EXPECT_EQ(run_command(0, false), AirOutcome::kSourcesMissing) << "the relay still reaches the sibling";
 }
 
 TEST_P(AirSwitchTest, AnOnNeedsNoSiblingThatTheOtherSitesHaveLost) {
   confirm_command(0, true);
-  network_.kill_node(*gateways_[1]);
+  cut_siblings();
+  cut_paths_.emplace(make_address(0, 1), make_address(1, 0));
   for (const size_t index : {0, 1}) cut_camera(index);
   run_for(15s);
-  confirm_command(0, false);
+  const AirReceipt receipt = get_air_switch(0).apply_command(gateways_[0]->get_time(), /*is_off_air=*/false, {});
+  run_for(200ms);
+  EXPECT_EQ(judge_confirmation(get_air_switch(0).get_confirmation(receipt), false), AirOutcome::kConfirmed);
   cut_paths_.clear();
   EXPECT_THAT(publish_after_settling(), ElementsAre(kFrameCount, kFrameCount));
 }

@@ -130,10 +130,15 @@ TEST_F(ContactTest, AnOffNeedsEveryCameraWithoutContact) {
   EXPECT_EQ(run_off_command(gateway), AirOutcome::kNoSource);
 }
 
-TEST_F(ContactTest, ASiteWithoutPeersNeedsOnlyACameraThatHasNeverConnected) {
+TEST_F(ContactTest, ASiteWithoutPeersNeedsOnlyAListedCameraThatHasNeverConnected) {
   peers_.clear();
   GatewayNode& gateway = start_gateway(0, 1);
   EXPECT_EQ(run_off_command(gateway), AirOutcome::kConfirmed);
+  EXPECT_EQ(run_off_command(gateway, {}, 1), AirOutcome::kConfirmed);
+  GatewayConfig config = make_config(0);
+  config.peers.clear();
+  config.layout.cameras = {{.camera_index = 1}};
+  gateway.gateway.update_config(gateway.get_time(), config);
   EXPECT_EQ(run_off_command(gateway, {}, 1), AirOutcome::kSourcesMissing);
 }
 
