@@ -111,6 +111,13 @@ void StreamRecorder::update_required_streams(TimePoint now) {
   std::vector<StreamId> required = ranking;
   std::ranges::copy_if(source_.get_avoided_streams(), std::back_inserter(required),
                        [&](StreamId stream) { return std::ranges::count(ranking, stream.site, &StreamId::site) > 0; });
+  // A site that stops leaves the layout before its last frames arrive, which must not end its streams' intervals.
+  std::ranges::copy_if(required_streams_, std::back_inserter(required), [&](StreamId stream) {
+    const auto is_source = [&](const SiteLayout& site) { return make_site_id(site.site_name) == stream.site; };
+    return has_viewpoint_ && std::ranges::none_of(get_layout().sites, is_source) &&
+           std::ranges::count(required, stream) == 0;
+  });
+  required_streams_ = required;
   if (stop_time_ == kNever) {
     completeness_.set_required_streams(now, required);
     if (std::exchange(logged_ranking_, ranking) != ranking) {

@@ -65,6 +65,7 @@ class StreamRecorder final : public ClientEndpoint, private GatewayChannel {
   // When each camera first entered the layout; kNever once that has been judged.
   std::map<StreamId, TimePoint> layout_entry_times_;
   std::map<StreamId, std::string> stream_names_;
+  std::vector<StreamId> required_streams_;
   std::vector<StreamId> logged_ranking_;
   std::map<StreamId, std::string> logged_states_;
   std::vector<std::string> log_lines_;
