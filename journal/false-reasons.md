@@ -66,6 +66,8 @@ span also qualifies, whichever peers it affects, so that part is still wider tha
 With every row and the narrower rules, 3,000 schedules from seed 65000000 had no safety violation, 1 false reason and 7
 liveness failures.
 
+[stale-evidence.md](stale-evidence.md) traces the false reasons of the next search.
+
 ## What failed
 
 - Stating a full link for a failed grant in a small space did not repair 63000170, whose sender still estimated 24 Mbps.
@@ -77,10 +79,6 @@ liveness failures.
 
 ## Open
 
-- An uplink that was taken for a policer is tested only every 5 s, so its estimate can lag behind the line by 6 s
-  (63001139). Halving that interval below a quarter of the configured rate did not repair the schedule.
-- A site states `clock_error` for a source that is down, after its own two gateways were briefly both active (65002387).
-  Its relay had dropped the link to the surviving gateway, so the withdrawal of the route probably never arrived.
 - In 6 of 120 runs of `ShortQueueTrackTest` (seeds 1 to 60), the uplink drops over 1,000 packets instead of at most 90. That
   happens with references (2) and without (4), so its cause is not the clocks.
 - With `sync_scope = site` and an error above 33 ms, an inter-coded lower rank that has dropped out cannot enter again. That

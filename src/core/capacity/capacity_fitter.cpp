@@ -16,6 +16,9 @@ using Verdict = SearchResult::Verdict;
 constexpr Duration kMinLocalQueueDelay = 5ms;
 constexpr double kMinEvidenceAgainstOperatorUs = 600;
 constexpr double kPriorShareOfUplink = 0.4;
+// With a smaller share of a shared line, the queue that a probe predicts is below the jitter, so that no probe could
+// show that the other traffic has ended.
+constexpr double kMinTestableShare = 0.1;
 constexpr size_t kMinPathsForPrior = 3;
 // The paths that one call fits. It bounds the CPU time of a turn, during which the uplink may run empty.
 constexpr size_t kMaxGroupSize = 8;
@@ -93,7 +96,9 @@ class SiteFit {
   // that for spare capacity makes an increase fail. Only that, or a lasting decline, has the other model tried.
   void select_uplink_model() {
     if (arbiter_->get_model().competing_flow_count) return;
-    if (!arbiter_->is_below_configured_rate()) return arbiter_->record_other_traffic(now_, false);
+    if (!arbiter_->is_below_configured_rate() ||
+        arbiter_->get_rate() < arbiter_->get_configured_rate() * kMinTestableShare)
+      return arbiter_->record_other_traffic(now_, false);
     if (!arbiter_->has_increase_failed(now_) && !arbiter_->is_declining(now_)) return;
     const auto measure_error_us = [&](Competition competition, Duration burst_time) {
       BottleneckModel model = arbiter_->get_model();

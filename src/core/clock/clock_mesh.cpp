@@ -303,6 +303,14 @@ std::map<SiteId, Duration> ClockMesh::compute_deadline_margins(const TimeReferen
   return compute_offset_margins(own_reference, IntervalLimit::kMaximum);
 }
 
+std::set<SiteId> ClockMesh::list_unsettled_sites() const {
+  std::set<SiteId> sites;
+  for (const ClockSession& session : std::views::values(sessions_)) {
+    if (is_remote_with_report(session) && session.get_estimate().has_step_candidate) sites.insert(session.get_site());
+  }
+  return sites;
+}
+
 std::map<SiteId, Duration> ClockMesh::compute_delay_errors(const TimeReference& own_reference) const {
   return compute_offset_margins(own_reference, IntervalLimit::kMinimum);
 }

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "core/clock/clock_session.h"
 #include "core/clock/reference_tracker.h"
@@ -56,6 +57,8 @@ class ClockMesh {
   [[nodiscard]] std::optional<Duration> estimate_reference_correction(const TimeReference& own_reference) const;
   // For each site, by how much a viewer takes a capture to be earlier than FrameInfo's time and error say.
   [[nodiscard]] std::map<SiteId, Duration> compute_deadline_margins(const TimeReference& own_reference) const;
+  // The sites with a session that is testing a suspected clock step. Their margins cover both outcomes meanwhile.
+  [[nodiscard]] std::set<SiteId> list_unsettled_sites() const;
   // For each site, by how much a delay that this gateway measures from it may be too high.
   [[nodiscard]] std::map<SiteId, Duration> compute_delay_errors(const TimeReference& own_reference) const;
   // What to add to a time that the peer's session has translated, to get the one that viewers compare.

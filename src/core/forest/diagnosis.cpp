@@ -33,7 +33,7 @@ RefusalDetail describe_missing_route(const SiteState& site, const TreeNode& node
     const bool are_routes_due =
         neighbor.routes.empty() &&
         neighbor.path_time < neighbor.session_time + neighbor.path.get_round_trip_time() + kRouteSendDelay;
-    if (neighbor.path.last_packet_time > neighbor.silence_start_time &&
+    if (neighbor.path.last_packet_time > neighbor.silence_start_time && !neighbor.path.is_following_sibling &&
         (are_routes_due || neighbor.routes.contains(node.track.site)))
       return describe_silence(site, neighbor.path_time, node);
   }

@@ -93,6 +93,8 @@ struct NeighborPath {
   double loss_ratio = 0;  // Of the packets toward the neighbour.
   // Unlike last_receive_time, this does not count the first round trip of a new link as heard.
   TimePoint last_packet_time = last_receive_time;
+  // The neighbour sends its state to another active gateway of this site, so its routes here are not renewed.
+  bool is_following_sibling = false;
 
   [[nodiscard]] Duration get_round_trip_time() const { return one_way_delay + inbound_delay; }
 };

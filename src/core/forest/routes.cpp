@@ -96,6 +96,7 @@ std::map<SiteId, RouteEntry> select_routes(const SiteState& site, TimePoint now)
     };
     if (!is_link_up(neighbor, now)) continue;
     add_route({.source = id});
+    if (neighbor.path.is_following_sibling) continue;
     for (const auto& [source, route] : neighbor.routes) add_route(route);
   }
   return entries;

@@ -94,7 +94,8 @@ StreamStatus make_stream_status(StreamId stream, std::span<const SiteLayer> laye
     // A lack of capacity explains missing frames only while the source has frames to send. It does not explain the
     // wait for the first frame of a track that was never refused.
     const bool are_frames_due = layer.has_recent_source_frames && status.state != StreamState::kJoining;
-    if (is_capacity_cause(status.detail.cause) && !are_frames_due)
+    if ((is_capacity_cause(status.detail.cause) && !are_frames_due) ||
+        (status.detail.cause == RefusalCause::kClockError && !layer.is_clock_settled))
       status.detail = RefusalDetail::make_no_frames(stream.site, viewer.site, 0s);
     const bool is_required = track.layer == 0 || !viewer.accepts_partial_frames;
     if (layer.descriptor != nullptr)

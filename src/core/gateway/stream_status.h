@@ -19,6 +19,7 @@ struct SiteLayer {
   Duration clock_margin{};                      // By how much route_delay may be too low.
   Duration delay_uncertainty{};                 // As in Forest.
   bool has_recent_source_frames = true;         // As in Forest.
+  bool is_clock_settled = true;                 // False while a suspected clock step widens clock_margin.
 };
 
 struct ViewerConstraints {

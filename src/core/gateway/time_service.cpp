@@ -318,6 +318,7 @@ bool TimeService::update_peer_clocks(TimePoint now) {
 }
 
 void TimeService::update_deadline_margins() {
+  context_.unsettled_clock_sites = mesh_.list_unsettled_sites();
   deadline_margins_ = mesh_.compute_deadline_margins(clock_.reference);
   std::vector<Duration> margins;
   margins.reserve(deadline_margins_.size());

@@ -1,6 +1,7 @@
 #include "core/gateway/view_status_builder.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/gateway/stream_status.h"
 #include "core/privacy/access_control.h"
@@ -11,6 +12,8 @@ namespace {
 constexpr Duration kSiteSilenceTimeout = 500ms;
 // A relay withdraws a route at most 1.3 s after its last packet from the source.
 constexpr Duration kMaxStaleRouteTime = 1500ms;
+// After a gap of this length between two turns, what the gateway knows of other sites may be outdated.
+constexpr Duration kMinStallDuration = 500ms;
 // Even a standby sends a heartbeat within this time.
 constexpr Duration kMaxHeartbeatInterval = 1300ms;
 
@@ -27,16 +30,23 @@ StreamStatus ViewStatusBuilder::build_status(TimePoint now, PeerId peer, const N
   return status;
 }
 
+void ViewStatusBuilder::record_turn(TimePoint now) {
+  if (now >= std::exchange(turn_time_, now) + kMinStallDuration) resume_time_ = now;
+}
+
 void ViewStatusBuilder::expire_down_sites(TimePoint now) {
   std::erase_if(site_down_times_, [now](const auto& entry) { return now >= entry.second + kMaxStaleRouteTime; });
 }
 
 // The catalog of a site that is down stays as it was, and a relay that was cut off still offers its route to that site.
 bool ViewStatusBuilder::has_recent_source_frames(TimePoint now, StreamId stream) const {
-  const Duration silence = now - context_.transport.find_last_receive_time(stream.site);
+  const TimePoint receive_time = context_.transport.find_last_receive_time(stream.site);
+  const Duration silence = now - receive_time;
+  const bool is_silent_since_resume =
+      stream.site != context_.site && receive_time <= resume_time_ && now < resume_time_ + kMaxStaleRouteTime;
   const bool has_lost_session = silence > kMaxHeartbeatInterval && silence < kMaxHeartbeatInterval + kMaxStaleRouteTime;
-  const bool may_be_down =
-      has_lost_session || (site_down_times_.contains(stream.site) && silence >= kSiteSilenceTimeout);
+  const bool may_be_down = has_lost_session || is_silent_since_resume ||
+                           (site_down_times_.contains(stream.site) && silence >= kSiteSilenceTimeout);
   return !may_be_down && context_.forest->has_recent_source_frames(stream);
 }
 
@@ -53,6 +63,7 @@ StreamStatus ViewStatusBuilder::get_stream_status(TimePoint now, StreamId stream
     const TrackHistory* history = monitor_.find_history(track);
     layer.has_recent_source_frames = has_recent_source_frames(now, stream);
     if (stream.site != context_.site) {
+      layer.is_clock_settled = !context_.unsettled_clock_sites.contains(stream.site);
       layer.clock_margin = forest.get_clock_margin(stream.site);
       layer.delay_uncertainty = forest.get_delay_uncertainty(stream.site);
     }

@@ -27,6 +27,8 @@ class ViewStatusBuilder {
   // Whether build_status has recently stated RefusalCause::kSiteDown for `site`.
   [[nodiscard]] bool was_site_down(SiteId site) const { return site_down_times_.contains(site); }
   void expire_down_sites(TimePoint now);
+  // Call it in every turn, also of a standby.
+  void record_turn(TimePoint now);
 
  private:
   [[nodiscard]] bool has_recent_source_frames(TimePoint now, StreamId stream) const;
@@ -38,6 +40,8 @@ class ViewStatusBuilder {
   const SiteDirectory& directory_;
   const TrackMonitor& monitor_;
   std::map<SiteId, TimePoint> site_down_times_;
+  TimePoint turn_time_ = kDistantPast;
+  TimePoint resume_time_ = kDistantPast;  // Of the first turn after this process has started or has been stalled.
 };
 
 }  // namespace viewcast

@@ -129,6 +129,7 @@ void ViewerService::mark_viewers_changed() {
 }
 
 void ViewerService::update_demand(TimePoint now) {
+  status_builder_.record_turn(now);
   if (!context_.is_serving()) return;
   if (std::exchange(directory_hash_, directory_.get_digest().hash) != directory_.get_digest().hash) {
     mark_viewers_changed();
@@ -154,8 +155,11 @@ void ViewerService::poll_viewers(TimePoint now) {
 // last hop has become too slow for key frames, or fast enough.
 bool ViewerService::may_status_be_stale(PeerId peer, const NativeViewer& viewer, const ViewRequest& request) const {
   const auto was_site_down = [this](StreamId stream) { return status_builder_.was_site_down(stream.site); };
+  const auto is_unreachable = [](const StreamStatus& status) {
+    return status.state == StreamState::kUnreachable || status.detail.cause == RefusalCause::kNoFrames;
+  };
   return status_builder_.get_shorter_deadline(request) || std::ranges::any_of(viewer.streams, was_site_down) ||
-         std::ranges::count(viewer.statuses, StreamState::kUnreachable, &StreamStatus::state) > 0 ||
+         std::ranges::any_of(viewer.statuses, is_unreachable) ||
          !is_near_rate(context_.transport.get_path_status(peer).capacity, viewer.last_hop_capacity);
 }
 

@@ -1,6 +1,8 @@
 // What the parts of a gateway share.
 #pragma once
 
+#include <set>
+
 #include <memory>
 #include <utility>
 
@@ -48,11 +50,12 @@ struct GatewayContext {
   bool is_open_to_clients = false;
 
   RejectionCounts rejections;
-  LoadShedder shedder;                    // Written by the Gateway and the ViewerService.
-  const AccessControl* access = nullptr;  // Set by GatewayParts.
-  double outside_viewer_share = 0;        // Of the uplink, which the Forest may not use. Written by the ViewerService.
-  double browser_uplink_share = 0;        // The same for browsers. Written by the BrowserService.
-  BitRate outside_viewer_rate;            // OutsideViewerBudget::entitled_rate. Written by the ViewerService.
+  LoadShedder shedder;                     // Written by the Gateway and the ViewerService.
+  const AccessControl* access = nullptr;   // Set by GatewayParts.
+  std::set<SiteId> unsettled_clock_sites;  // As in ClockMesh. Written by the TimeService.
+  double outside_viewer_share = 0;         // Of the uplink, which the Forest may not use. Written by the ViewerService.
+  double browser_uplink_share = 0;         // The same for browsers. Written by the BrowserService.
+  BitRate outside_viewer_rate;             // OutsideViewerBudget::entitled_rate. Written by the ViewerService.
   BitRate edge_reserved_rate;  // Of the uplink, which the Forest may not use either. Written by the EdgeService.
   std::vector<uint16_t> expected_camera_indexes;  // Written by Gateway::set_expected_cameras.
 

@@ -421,7 +421,8 @@ void NeighborTable::report_path(TimePoint now, SiteId site, Neighbor& neighbor) 
        .last_receive_time = std::max(path.last_receive_time, std::min(now, link.grace_end_time)),
        .inbound_delay = path.inbound_delay,
        .loss_ratio = path.loss_ratio,
-       .last_packet_time = path.last_receive_time});
+       .last_packet_time = path.last_receive_time,
+       .is_following_sibling = neighbor.sessions.at(link.peer).peer_health.follows_sibling});
   // The Forest learns of an idle link's timeout without waiting for the next periodic poll.
   if (const TimePoint timeout_time = path.last_receive_time + kIdleSilenceTimeout; now < timeout_time)
     neighbor.next_poll_time = std::min(neighbor.next_poll_time, timeout_time);

@@ -145,13 +145,21 @@ void FrameSender::finish_sources(TimePoint now, Transfer& transfer, OutgoingSegm
   path_.get_context().statistics.sent_frame_bytes += frame_size;
 }
 
+void FrameSender::send_padding(TimePoint now, size_t byte_count) {
+  const size_t mtu = mtu_prober_.get_mtu();
+  for (size_t sent_bytes = 0; sent_bytes < byte_count; sent_bytes += mtu) {
+    if (mtu > kBaseMtu) history_.add_large_padding(now, path_.get_next_packet_number());
+    path_.send_padding(now, mtu, false);
+  }
+}
+
 void FrameSender::receive_nack(TimePoint now, const NackChunk& nack) {
   path_.get_context().capacity.record_lost_packets(path_.get_id(), nack.first_packet_number, nack.packet_count);
   const std::vector<SentHistory::LostSymbol> lost_symbols = history_.take_lost_symbols(nack);
+  if (history_.take_black_hole_signal()) mtu_prober_.restart_search(now);
   if (lost_symbols.empty()) return;
   path_.record_loss();
   last_loss_time_ = now;
-  if (history_.take_black_hole_signal()) mtu_prober_.restart_search(now);
   if (path_.get_context().config.repair_policy == RepairPolicy::kFecOnly) return;
   for (const auto& [transfer, symbol] : lost_symbols) {
     if (!transfer || !transfer->frame) {

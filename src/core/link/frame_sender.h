@@ -27,6 +27,7 @@ class FrameSender {
   void add_frame(TimePoint now, const FramePointer& frame, const SendOptions& options);
   // Sends the transfer's available symbols until `allowance` bytes are reached. Returns the bytes sent.
   size_t send_symbols(TimePoint now, const TransferPointer& transfer, size_t allowance);
+  void send_padding(TimePoint now, size_t byte_count);
   void receive_nack(TimePoint now, const NackChunk& nack);
   void write_due_chunks(TimePoint now, ControlWriter& writer);
   // When write_due_chunks or remove_expired_transfers next has work.

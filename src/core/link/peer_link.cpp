@@ -106,8 +106,7 @@ TimePoint PeerLink::get_heartbeat_time() const {
 }
 
 void PeerLink::send_padding(TimePoint now, size_t byte_count) {
-  const size_t mtu = mtu_prober_.get_mtu();
-  for (size_t sent_bytes = 0; sent_bytes < byte_count; sent_bytes += mtu) path_.send_padding(now, mtu, false);
+  frame_sender_.send_padding(now, byte_count);
 }
 
 void PeerLink::set_heartbeat_interval(TimePoint now, Duration interval) {

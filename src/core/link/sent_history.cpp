@@ -32,6 +32,11 @@ void SentHistory::add_symbol(TimePoint now, uint64_t packet_number, const Transf
   runs_.push_back({packet_number, large_ordinal, now, transfer, symbol});
 }
 
+void SentHistory::add_large_padding(TimePoint now, uint64_t packet_number) {
+  // Consecutive packets have consecutive symbol indexes, and so share a run.
+  add_symbol(now, packet_number, nullptr, {kPaddingSegmentIndex, static_cast<uint32_t>(packet_number), true});
+}
+
 void SentHistory::remove_expired_runs(TimePoint now) {
   while (!runs_.empty() && runs_.front().send_time + kRetentionTime < now && runs_.front().transfer.expired())
     runs_.pop_front();
@@ -47,8 +52,10 @@ std::vector<SentHistory::LostSymbol> SentHistory::take_lost_symbols(const NackCh
       const uint64_t packet_number = run->first_packet_number + offset;
       if (packet_number < nack.first_packet_number || packet_number >= nack_end || run->is_reported[offset]) continue;
       run->is_reported[offset] = true;
-      lost_symbols.push_back({run->transfer.lock(), run->first_symbol});
-      lost_symbols.back().symbol.symbol_index += offset;
+      if (run->first_symbol.segment_index != kPaddingSegmentIndex) {
+        lost_symbols.push_back({run->transfer.lock(), run->first_symbol});
+        lost_symbols.back().symbol.symbol_index += offset;
+      }
 
       const uint64_t ordinal = run->first_large_ordinal + offset;
       if (!run->first_symbol.is_large || ordinal < first_relevant_large_ordinal_) continue;

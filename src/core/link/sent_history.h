@@ -23,6 +23,8 @@ class SentHistory {
   };
 
   void add_symbol(TimePoint now, uint64_t packet_number, const TransferPointer& transfer, const SentSymbol& symbol);
+  // For a padding packet above kBaseMtu. A path that is too slow for any stream has no other sign of a smaller MTU.
+  void add_large_padding(TimePoint now, uint64_t packet_number);
   void remove_expired_runs(TimePoint now);
   // The symbols that `nack` is the first to report.
   std::vector<LostSymbol> take_lost_symbols(const NackChunk& nack);
@@ -30,6 +32,8 @@ class SentHistory {
   bool take_black_hole_signal();
 
  private:
+  static constexpr uint32_t kPaddingSegmentIndex = UINT32_MAX;
+
   struct Run {
     uint64_t first_packet_number;
     uint64_t first_large_ordinal;  // The number of large packets before it.

@@ -132,10 +132,7 @@ void Playout::receive_frame(TimePoint now, const FrameInfo& info, const Envelope
   const auto cause =
       stream.buffer.receive_layer(now, layer, std::move(frame), synchronizer_.get_position(stream.buffer));
   if (cause) statistics_.count_drop(*cause);
-  // The time of a frame that its camera published without a gateway is unknown, which is no fault of a clock or path.
-  const bool has_time =
-      timing.capture_time - timing.earliest_time < kMaxClockError / 2 || envelope.site_stamp.clock_id != 0;
-  if (cause == FrameDropCause::kLate && has_time) stream.reporter.record_late_frame(now, timing);
+  if (cause == FrameDropCause::kLate) stream.reporter.record_late_frame(now, timing);
   if (cause == FrameDropCause::kOvertaken &&
       timing.capture_time < instant_timing_.capture_time + (2 * settings_.tick_period))
     stream.reporter.record_missed_instant(now, timing, instant_timing_);

@@ -1,12 +1,16 @@
 #include "core/playout/status_reporter.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace viewcast {
 namespace {
 
 // Healthy clocks take up to this much from the deadline.
 constexpr Duration kMaxUsualClockError = 15ms;
+// A camera that connects or resumes first sends frames that are stamped with no running gateway's clock. Their unknown
+// capture times are no fault of a clock or path.
+constexpr Duration kMinUnboundedErrorDuration = 400ms;
 
 Duration get_last_hop_error(const CaptureTiming& timing) {
   return std::max(0us, timing.viewer_stamp.clock_error - timing.gateway_stamp.clock_error);
@@ -20,6 +24,11 @@ void StatusReporter::set_gateway_status(TimePoint now, const StreamStatus& statu
 }
 
 void StatusReporter::record_late_frame(TimePoint now, const CaptureTiming& timing) {
+  if (timing.capture_time - timing.earliest_time >= kMaxClockError / 2) {
+    const Duration gap = now - std::exchange(unbounded_frame_time_, now);
+    if (gap > kObservationLifetime + buffer_.get_timeout_extension()) unbounded_start_time_ = now;
+    if (now < unbounded_start_time_ + kMinUnboundedErrorDuration) return;
+  }
   last_late_frame_ = {.arrival_time = now,
                       .age = now - timing.capture_time,
                       .clock_error = timing.capture_time - timing.earliest_time,

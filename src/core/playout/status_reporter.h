@@ -82,6 +82,9 @@ class StatusReporter {
   };
   LateFrame last_late_frame_;
   LateFrame last_overtaken_frame_;
+  // The arrivals of the first and the newest of a series of frames whose clock error has no bound.
+  TimePoint unbounded_start_time_ = kDistantPast;
+  TimePoint unbounded_frame_time_ = kDistantPast;
   Refusal sync_failure_;
   TimePoint sync_failure_time_ = kDistantPast;
   TimePoint window_miss_time_ = kDistantPast;

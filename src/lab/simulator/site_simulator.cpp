@@ -113,8 +113,24 @@ void SiteSimulator::schedule_duplicate(const scenario::Event& event, size_t& cam
     const size_t older_index = camera_process_index;
     if (slots_[older_index].outage_count > 0) return;  // As on the testbed, a killed process has no duplicate.
     camera_process_index = add_process(slots_[older_index].identity, 1us);
-    schedule_event_end(event, [this, older_index] { begin_fault(older_index, Signal::kKill); });
+    schedule_event_end(event, [this, &event, older_index, newer_index = camera_process_index] {
+      begin_fault(older_index, Signal::kKill);
+      continue_camera_pauses(event, newer_index);
+    });
   });
+}
+
+// The scenario pauses a stream and not a process, so the process that remains after `duplicate` inherits each pause.
+void SiteSimulator::continue_camera_pauses(const scenario::Event& duplicate, size_t process_index) {
+  for (const scenario::Event& event : scenario_.events) {
+    const auto* fault = std::get_if<scenario::CameraFault>(&event.action);
+    if (fault == nullptr || fault->signal != Signal::kStop || event.time_s > duplicate.time_s ||
+        fault->stream != std::get<scenario::DuplicateCamera>(duplicate.action).stream ||
+        (event.duration_s && from_seconds(event.time_s + *event.duration_s) <= step_ * kStepDuration))
+      continue;
+    begin_fault(process_index, Signal::kStop);
+    schedule_event_end(event, [this, process_index] { end_fault(process_index, Signal::kStop); });
+  }
 }
 
 void SiteSimulator::add_host_models() {

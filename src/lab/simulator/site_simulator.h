@@ -62,6 +62,7 @@ class SiteSimulator {
   ProcessSelector make_gateway_selector(const scenario::Event& event, std::optional<int> gateway_index);
   void schedule_cut(const scenario::Event& event, scenario::CutGateway cut);
   void schedule_duplicate(const scenario::Event& event, size_t& camera_process_index);
+  void continue_camera_pauses(const scenario::Event& duplicate, size_t process_index);
   void add_host_models();
   void schedule_host_load(const scenario::Event& event, const scenario::HostSettings& settings);
   void schedule_event(const scenario::Event& event);

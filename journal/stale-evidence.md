@@ -1,0 +1,25 @@
+# Evidence that nothing renews
+
+## The problem
+
+10,000 schedules from seed 66000000 had 6 false reasons, and two stored schedules still failed. In six of the eight, a part
+stated a figure that no running process could have renewed or refuted. Each has a schedule in
+`tests/lab/fault_search/regressions`. The checker is unchanged.
+
+| Seed | Cause | Change |
+| --- | --- | --- |
+| 66003294 | Only lost frames revealed a smaller MTU. A link that was too slow for any stream carried only probes, all of which were too large, so it stayed `link_full` until the MTU returned | Lost padding counts toward the black-hole signal |
+| 63001139 | The model of a shared line, with a share of 2%, predicts a queue below the jitter. No probe could show that the line had recovered | That model needs a share of a tenth. With other seeds, 3 of 12 runs failed before and 0 of 24 after |
+| 65002387 | A neighbour that follows this gateway's sibling sends it no routes, so its last route from a dead source stayed | The routes of such a neighbour do not count |
+| 66001919 | A resumed gateway stated a quote from before its pause, although the source was cut off | For 1.5 s after its start or a stall, a capacity cause needs a new packet from the source |
+| 66008882 | A resumed camera stamped its first frame with a dead gateway's clock, and the viewer stated that no bound exists | An error without a bound counts once it has lasted 400 ms. That replaces the exception for unstamped frames |
+| 66001982 | A healed route looked like a clock step. The margin covered both outcomes for a round trip, and was stated for 1 s | The gateway states `no_frames` while a session tests a suspected step |
+| 66000085 | The simulator let a duplicate of a paused camera publish for the rest of the pause, contrary to the scenario | The remaining process inherits the pause |
+
+The earlier guess for 63001139, a policer that is tested too rarely, was wrong. A trace of the probes showed one every second.
+
+## What remains
+
+In 66005608 the status is true. A partition ends 6 ms before the source pauses, and a relay delivers the last frame, so the
+stream is `granted`. The checker samples the paths every 10 ms, misses those 6 ms, and concludes that no path has existed for
+2 s. The schedule is in `tests/known_issues/schedules`.
