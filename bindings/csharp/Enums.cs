@@ -7,6 +7,7 @@ public enum SyncScope
     Default = 0,
     Site = 1,
     Space = 2,
+    Independent = 3,
 }
 
 /// <summary>See viewcast_event_type.</summary>

@@ -30,7 +30,10 @@ class ViewerSession {
         properties_(element),
         // One stream at a time needs no synchronization between sites.
         viewer_(properties_.get_connection(),
-                viewcast_viewer_options{.sync_scope = VIEWCAST_SYNC_SCOPE_SITE, .accepts_partial_frames = true}) {
+                viewcast_viewer_options{.sync_scope = properties_.get_integer("independent-sites") != FALSE
+                                                          ? VIEWCAST_SYNC_SCOPE_INDEPENDENT
+                                                          : VIEWCAST_SYNC_SCOPE_SITE,
+                                        .accepts_partial_frames = true}) {
     apply_view();
   }
 
@@ -172,7 +175,9 @@ void initialize_class(gpointer type_class, gpointer /*data*/) {
       {g_param_spec_string("streams", "Streams", "SITE/INDEX of each stream, best first, separated by commas", "",
                            kMutable),
        g_param_spec_int("max-layers", "Maximum layers", "How many layers to request; 0 requests all", 0,
-                        VIEWCAST_MAX_LAYER_COUNT, 0, kMutable)});
+                        VIEWCAST_MAX_LAYER_COUNT, 0, kMutable),
+       g_param_spec_boolean("independent-sites", "Independent sites",
+                            "Whether a frame never waits for the streams of other sites", FALSE, G_PARAM_READWRITE)});
   GstElementClass* element_class = GST_ELEMENT_CLASS(type_class);
   gst_element_class_set_static_metadata(element_class, "viewcast source", "Source/Network/Video",
                                         "Receives a camera's encoded video from a viewcast space",

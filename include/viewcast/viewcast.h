@@ -178,7 +178,10 @@ typedef struct viewcast_viewer viewcast_viewer;
 typedef enum viewcast_sync_scope {
   VIEWCAST_SYNC_SCOPE_DEFAULT = 0, /* As the space is configured, by default VIEWCAST_SYNC_SCOPE_SPACE. */
   VIEWCAST_SYNC_SCOPE_SITE = 1,    /* Those of each site. The whole instant is within one period plus 33 ms. */
-  VIEWCAST_SYNC_SCOPE_SPACE = 2    /* All. A stream that does not fit is refused as unsynchronized. */
+  VIEWCAST_SYNC_SCOPE_SPACE = 2,   /* All. A stream that does not fit is refused as unsynchronized. */
+  /* All, but an instant holds the frames of only one site and waits for no other, so near sites appear sooner than
+   * distant ones. Keep a stream's last frame until it is refused, or an instant's view omits it. */
+  VIEWCAST_SYNC_SCOPE_INDEPENDENT = 3
 } viewcast_sync_scope;
 
 typedef struct viewcast_viewer_options {
@@ -263,7 +266,8 @@ typedef enum viewcast_cause {
   VIEWCAST_CAUSE_NOT_PERMITTED = 17,  /* The viewer's credential excludes site, or has expired. */
   /* The camera at site is healthy, but captures only every delay_us. Keep its last frame until the next. */
   VIEWCAST_CAUSE_BETWEEN_CAPTURES = 18,
-  /* The next instant has no frame of the stream, which was delivered delay_us ago. Keep its last frame. */
+  /* The next instant has no frame of the stream, which was delivered, or else ranked, delay_us ago. Keep its last
+     frame. */
   VIEWCAST_CAUSE_FRAME_MISSING = 19,
   /* Frames from site arrive delay_us after capture: within the deadline, but after their instants. */
   VIEWCAST_CAUSE_MISSED_INSTANTS = 20,

@@ -187,7 +187,7 @@ class PluginTest(SiteTestCase):
 
     def test_a_parser_of_another_codec_is_an_error(self) -> None:
         self.start_pipeline(f"{SOURCE} ! {VP9} ! viewcastsink")
-        viewer = self.start_pipeline("viewcastsrc streams=studio/0 ! h264parse ! fakesink")
+        viewer = self.start_pipeline("viewcastsrc streams=studio/0 independent-sites=true ! h264parse ! fakesink")
         viewer.wait_for_log("error: the stream is video/x-vp9")
 
     def test_only_the_exposures_for_ticks_are_encoded_and_they_keep_their_capture_times(self) -> None:

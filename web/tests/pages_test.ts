@@ -51,6 +51,13 @@ void describe("a running space", () => {
       await waitForText(page, "#ranking li", /home\/3refused: offline.*camera/);
     }));
 
+  void test("the viewer page switches to independent playout, and states each site's latency", () =>
+    visitPage("/?panels=details&view=14,1.5,4,0,1,-4&streams=8", async (page) => {
+      await page.getByRole("button", { name: "Show near studios sooner" }).click();
+      await waitForText(page, "#statistics", /\d+ msfrom away\d+ msfrom home.*\d,\d{3}points/);
+      assert.match(page.url(), /sync_scope=independent/);
+    }));
+
   void test("status and metrics describe the space", async () => {
     await waitUntil("the tree of home/0 is reported", async () =>
       /home\/0 +home > away\n/.test(await runViewcast("status", url)),

@@ -14,7 +14,7 @@ from ._layout import Pose, SiteLayout, convert_pose, convert_site, copy_site
 # How soon a waiting thread notices that another one closed the viewer.
 _MAX_WAIT_S = 0.1
 # In the order of viewcast_sync_scope.
-_SYNC_SCOPES = (None, "site", "space")
+_SYNC_SCOPES = (None, "site", "space", "independent")
 
 
 @dataclass(frozen=True)
@@ -44,7 +44,7 @@ class Viewer(Client):
         *,
         ranker: str = "",
         deadline_us: int = 0,
-        sync_scope: Literal["space", "site"] | None = None,
+        sync_scope: Literal["space", "site", "independent"] | None = None,
         accepts_partial_frames: bool = False,
     ) -> None:
         if sync_scope not in _SYNC_SCOPES:

@@ -17,6 +17,8 @@ namespace Viewcast.Unity
         public Camera ViewCamera;
         [Range(1, Library.MaxRankingLength)]
         public int MaxStreamCount = 8;
+        [Tooltip("Independent shows each site as soon as its frames arrive. A change applies when the component is enabled.")]
+        public SyncScope SyncScope = SyncScope.Site;
 
         /// <summary>The points of a new instant, in this object's local space. They are valid during the call.</summary>
         public event Action<ArraySegment<PointVertex>> PointsChanged;
@@ -28,7 +30,7 @@ namespace Viewcast.Unity
         private void OnEnable()
         {
             string path = Path.Combine(Application.persistentDataPath, CredentialPath);
-            var options = new ViewerOptions { AcceptsPartialFrames = true, SyncScope = SyncScope.Site };
+            var options = new ViewerOptions { AcceptsPartialFrames = true, SyncScope = SyncScope };
             Viewer = new Viewer(new ConnectionOptions(path, GatewayAddresses), options);
             Receiver = new PointCloudReceiver(Viewer);
         }

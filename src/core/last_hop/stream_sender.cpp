@@ -205,7 +205,8 @@ StreamSender::Schedule StreamSender::make_schedule(TimePoint now, ViewerSession&
   session.awaits_acknowledgment =
       schedule.is_paced || !schedule.may_send_packets || session.location == LocationState::kUndecided;
   const Duration max_hold_time = period * 3 / 2;
-  if (!schedule.is_paced && !link.is_batch_open && survey.last_track != nullptr &&
+  const bool is_batched = !link.is_batch_open && session.report.sync_scope != SyncScope::kIndependent;
+  if (!schedule.is_paced && is_batched && survey.last_track != nullptr &&
       frame_time_left > max_hold_time + kHoldMargin + (schedule.max_queue_delay / 2)) {
     // A batch that would need pacing does not wait.
     const double unpaced_size =
@@ -223,7 +224,7 @@ StreamSender::Schedule StreamSender::make_schedule(TimePoint now, ViewerSession&
       schedule.padding_time = std::max(link.budget.get_padding_time(now), room_time + part_time);
   } else if (schedule.is_paced) {
     schedule.frame_time = room_time;
-  } else if (link.is_batch_open || survey.frame_size >= kFullBatchSize ||
+  } else if (!is_batched || survey.frame_size >= kFullBatchSize ||
              survey.frontier > link.sent_frontier + (period / 2)) {
     schedule.frame_time = now;
   } else {

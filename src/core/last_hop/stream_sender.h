@@ -1,7 +1,8 @@
 // Decides when a stream session is sent what, and builds its messages.
 //
 // On an ample link, the frames of an instant wait for the last of them, because the viewer cannot show them earlier.
-// They then leave as one message that refers to the shared records.
+// They then leave as one message that refers to the shared records. A viewer with SyncScope::kIndependent shows each
+// site's frames as they arrive, so its frames do not wait.
 //
 // Nothing can overtake bytes that have entered TCP. So where that message would occupy the link for long, the sender
 // paces: it keeps the link's queue short, and sends frames in the order of admission and in small parts, between which

@@ -45,7 +45,7 @@ std::optional<ViewerEvent> DeliveryGate::admit_instant(TimePoint now, uint64_t v
   if (view == views_.get_views().end() || view_id > views_.get_acknowledged_id() || views_.has_event())
     return std::nullopt;
   frames = select_frames(now, view->ranking, std::move(frames));
-  apply_rank_order(view->ranking, frames);
+  apply_rank_order(now, view->ranking, frames);
   if (frames.empty()) return std::nullopt;
   record_instant(now, *view, frames);
   return make_instant(view_id, std::move(frames));
@@ -70,7 +70,8 @@ std::vector<PlayoutFrame> DeliveryGate::select_frames(TimePoint now, std::span<c
   for (const StreamId stream : ranking) {
     const auto frame = std::ranges::find(frames, stream, &PlayoutFrame::stream);
     const auto is_synchronized = [&](const PlayoutFrame& other) {
-      return measure_spread(frame->timing, other.timing).fits_window(settings_.get_window(stream, other.stream));
+      return settings_.get_timeline_id(stream) == settings_.get_timeline_id(other.stream) &&
+             measure_spread(frame->timing, other.timing).fits_window(settings_.get_window(stream, other.stream));
     };
     if (frame != frames.end() && admit_frame(now, *frame) && std::ranges::all_of(selected, is_synchronized)) {
       selected.push_back(std::move(*frame));
@@ -79,9 +80,13 @@ std::vector<PlayoutFrame> DeliveryGate::select_frames(TimePoint now, std::span<c
   return selected;
 }
 
-void DeliveryGate::apply_rank_order(std::span<const StreamId> ranking, std::vector<PlayoutFrame>& frames) const {
+void DeliveryGate::apply_rank_order(TimePoint now, std::span<const StreamId> ranking,
+                                    std::vector<PlayoutFrame>& frames) const {
+  if (frames.empty()) return;
+  const TimelineId timeline_id = settings_.get_timeline_id(frames.front().stream);
   size_t frame_count = 0;
   for (const StreamId stream : ranking) {
+    if (is_held(now, stream, timeline_id)) continue;
     const DeliveryRecord& record = get_record(stream);
     if (frame_count < frames.size() && frames[frame_count].stream == stream) {
       ++frame_count;
@@ -95,15 +100,17 @@ void DeliveryGate::apply_rank_order(std::span<const StreamId> ranking, std::vect
 void DeliveryGate::record_instant(TimePoint now, const View& view, std::span<const PlayoutFrame> frames) {
   bool is_complete = true;
   auto frame = frames.begin();
-  last_instant_.clear();
+  const TimelineId timeline_id = settings_.get_timeline_id(frame->stream);
+  std::erase_if(last_instants_,
+                [&](const auto& entry) { return settings_.get_timeline_id(entry.first) == timeline_id; });
   for (const StreamId stream : view.ranking) {
     DeliveryRecord& record = records_[stream];
     if (frame != frames.end() && frame->stream == stream) {
       record.last_frame = {frame->epoch, frame->sequence, frame->get_layer_count(), frame->timing};
       record.delivery_time = record.wait_start_time = now;
-      last_instant_.emplace_back(stream, frame->timing);
+      last_instants_.emplace_back(stream, frame->timing);
       ++frame;
-    } else if (!record.is_refused()) {
+    } else if (!record.is_refused() && !is_held(now, stream, timeline_id)) {
       is_complete = false;
     }
   }
@@ -121,6 +128,7 @@ void DeliveryGate::expire_records(TimePoint now) {
     if (!is_ranked) record.status.reset();
     const bool is_obsolete =
         !is_ranked && now - record.delivery_time > std::max(kStreamRetentionTime, settings_.deadline);
+    if (is_obsolete) std::erase_if(last_instants_, [&](const auto& frame) { return frame.first == entry->first; });
     entry = is_obsolete ? records_.erase(entry) : std::next(entry);
   }
 }
@@ -170,10 +178,20 @@ bool DeliveryGate::is_in_capture_order(const PlayoutFrame& frame) const {
         frame.epoch == last->epoch ? frame.sequence > last->sequence : is_captured_later(frame.timing, last->timing);
     if (!is_later) return false;
   }
-  if (last_instant_.empty()) return frame.timing.earliest_time > start_time_;
-  return std::ranges::any_of(last_instant_, [&](const auto& previous) {
-    return previous.first == frame.stream || is_captured_later(frame.timing, previous.second);
-  });
+  bool has_last_instant = false;
+  for (const auto& [stream, timing] : last_instants_) {
+    if (settings_.get_timeline_id(stream) != settings_.get_timeline_id(frame.stream)) continue;
+    if (stream == frame.stream || is_captured_later(frame.timing, timing)) return true;
+    has_last_instant = true;
+  }
+  return !has_last_instant && frame.timing.earliest_time > start_time_;
+}
+
+bool DeliveryGate::is_held(TimePoint time, StreamId stream, TimelineId timeline_id) const {
+  if (settings_.get_timeline_id(stream) == timeline_id) return false;
+  const DeliveryRecord& record = get_record(stream);
+  return record.is_granted() && time <= record.delivery_time + settings_.tick_period + kInterruptionTimeout &&
+         std::ranges::any_of(last_instants_, [stream](const auto& entry) { return entry.first == stream; });
 }
 
 }  // namespace viewcast

@@ -3,6 +3,9 @@
 //
 // The rest of playout proposes statuses and instants. The gate passes the part of an instant that keeps the promises,
 // and refuses a view or stream itself when its time is up. A wrong proposal therefore costs quality, and no promise.
+//
+// With SyncScope::kIndependent an instant holds the frames of one site. The application then *holds* the frames of each
+// other site's last instant until their successors are overdue, and promises 2 and 3 count those streams as present.
 #pragma once
 
 #include <map>
@@ -50,7 +53,7 @@ class DeliveryGate {
   // No instant holds a frame that may have been captured before `now`.
   void start_playout(TimePoint now) {
     start_time_ = now;
-    last_instant_.clear();
+    last_instants_.clear();
   }
   // `ranking` holds distinct streams.
   void add_view(TimePoint now, std::vector<StreamId> ranking);
@@ -70,10 +73,14 @@ class DeliveryGate {
   [[nodiscard]] TimePoint get_stream_timeout(StreamId stream) const;
 
   // With these, playout proposes only what the gate passes.
+  [[nodiscard]] const PlayoutSettings& get_settings() const { return settings_; }
   [[nodiscard]] const ViewHistory& get_views() const { return views_; }
   [[nodiscard]] const DeliveryRecord& get_record(StreamId stream) const;
-  // Whether `frame` is certain to be later than its stream's last frame and the last instant's earliest capture.
+  // Whether `frame` is certain to be later than its stream's last frame, and than the earliest capture of its
+  // timeline's last instant.
   [[nodiscard]] bool is_in_capture_order(const PlayoutFrame& frame) const;
+  // Whether the application holds `stream` at `time`, beside an instant of the timeline timeline_id.
+  [[nodiscard]] bool is_held(TimePoint time, StreamId stream, TimelineId timeline_id) const;
 
  private:
   // Promise 1. Removes the layers that cannot be decoded, and returns whether the rest may be delivered.
@@ -81,8 +88,8 @@ class DeliveryGate {
   // Promises 1 and 4. The result is in the order of `ranking`.
   [[nodiscard]] std::vector<PlayoutFrame> select_frames(TimePoint now, std::span<const StreamId> ranking,
                                                         std::vector<PlayoutFrame> frames) const;
-  // Promise 2. Removes the frames below the first stream that is neither present nor refused.
-  void apply_rank_order(std::span<const StreamId> ranking, std::vector<PlayoutFrame>& frames) const;
+  // Promise 2. Removes the frames below the first stream that is neither present, held nor refused.
+  void apply_rank_order(TimePoint now, std::span<const StreamId> ranking, std::vector<PlayoutFrame>& frames) const;
   void record_instant(TimePoint now, const View& view, std::span<const PlayoutFrame> frames);
   void expire_records(TimePoint now);
   [[nodiscard]] TimePoint get_view_timeout() const;
@@ -91,7 +98,7 @@ class DeliveryGate {
   ViewHistory views_;
   std::map<StreamId, DeliveryRecord> records_;
   TimePoint start_time_ = kDistantPast;
-  std::vector<std::pair<StreamId, CaptureTiming>> last_instant_;
+  std::vector<std::pair<StreamId, CaptureTiming>> last_instants_;  // The frames of each timeline's last instant.
 };
 
 }  // namespace viewcast

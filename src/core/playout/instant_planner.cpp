@@ -8,9 +8,18 @@
 namespace viewcast {
 namespace {
 
+// What a plan knows of a stream of another timeline.
+enum class OtherTimelineState : uint8_t {
+  kNone,    // The stream is missing, or is of the plan's timeline.
+  kQueued,  // It has a decodable frame that awaits its own instant.
+  kHeld,    // As DeliveryGate::is_held.
+};
+
 // A stream of one view.
 struct Slot {
   PlayoutStream* stream = nullptr;
+  bool is_in_timeline = true;
+  OtherTimelineState other_state = OtherTimelineState::kNone;
   bool has_frame = false;  // A decodable one, in the tick.
   bool is_between_captures = false;
   bool is_in_adjacent_instant = false;  // Another camera has caused an instant between two of this stream's frames.
@@ -20,14 +29,37 @@ struct Slot {
   Refusal entry_failure;  // Why it cannot be, whichever frames fit the window.
 
   [[nodiscard]] TimePoint get_capture_time() const { return stream->buffer.get_head()->capture_time; }
+  [[nodiscard]] bool is_held() const { return other_state == OtherTimelineState::kHeld; }
+  [[nodiscard]] bool is_next_frame_expected(TimePoint now) const {
+    return other_state == OtherTimelineState::kQueued || stream->reporter.is_next_frame_expected(now);
+  }
 };
 
-std::vector<Slot> collect_slots(const View& view, const Tick& tick, const Synchronizer& synchronizer,
-                                PlayoutStreamMap& streams) {
+Slot make_other_timeline_slot(PlayoutStream& stream, const PlanRequest& request, const DeliveryGate& gate) {
+  const StreamBuffer& buffer = stream.buffer;
+  Slot slot{.stream = &stream, .is_in_timeline = false};
+  // The gate checks again after the application has polled the plan's status changes.
+  if (gate.is_held(request.now + kSchedulingMargin, buffer.get_stream(), request.timeline_id)) {
+    slot.other_state = OtherTimelineState::kHeld;
+  } else if (buffer.is_slower_than_ticks() && stream.reporter.is_next_frame_expected(request.now)) {
+    slot.is_between_captures = true;
+  } else if (buffer.get_head() != nullptr && buffer.is_head_decodable()) {
+    slot.other_state = OtherTimelineState::kQueued;
+  }
+  return slot;
+}
+
+std::vector<Slot> collect_slots(const View& view, const PlanRequest& request, const DeliveryGate& gate,
+                                const Synchronizer& synchronizer, PlayoutStreamMap& streams) {
+  const Tick& tick = request.tick;
   std::vector<Slot> slots;
   slots.reserve(view.ranking.size());
   for (const StreamId stream_id : view.ranking) {
     PlayoutStream& stream = streams.find(stream_id)->second;
+    if (gate.get_settings().get_timeline_id(stream_id) != request.timeline_id) {
+      slots.push_back(make_other_timeline_slot(stream, request, gate));
+      continue;
+    }
     const TimePoint window_end = synchronizer.get_window_end(tick, stream.buffer);
     slots.push_back({.stream = &stream,
                      .has_frame = stream.buffer.has_frame_before(window_end) && stream.buffer.is_head_decodable(),
@@ -38,6 +70,7 @@ std::vector<Slot> collect_slots(const View& view, const Tick& tick, const Synchr
   };
   if (tick.stream_windows.empty() && std::ranges::any_of(slots, has_faster_frame)) return slots;
   for (Slot& slot : slots) {
+    if (!slot.is_in_timeline) continue;
     const StreamBuffer& buffer = slot.stream->buffer;
     const TimePoint window_end = synchronizer.get_window_end(tick, buffer);
     slot.is_in_adjacent_instant = buffer.is_delivered_until(window_end);
@@ -108,8 +141,8 @@ void hold_unsynchronized_streams(std::span<Slot> slots, TimePoint now) {
   constexpr Duration kMaxLossDuration = 484ms;
   const auto has_lost_frame = [&](const Slot& slot) {
     const DeliveryRecord& record = slot.stream->reporter.get_record();
-    return !slot.has_frame && !slot.is_between_captures && record.status && !record.is_exempt_from_timeout() &&
-           now - record.delivery_time <= kMaxLossDuration;
+    return slot.is_in_timeline && !slot.has_frame && !slot.is_between_captures && record.status &&
+           !record.is_exempt_from_timeout() && now - record.delivery_time <= kMaxLossDuration;
   };
   if (std::ranges::none_of(slots, has_lost_frame)) return;
   for (Slot& slot : slots)
@@ -129,9 +162,10 @@ size_t count_covered_slots(std::span<const Slot> slots, TimePoint now, Completio
   size_t covered_count = 0;
   for (size_t index = 0; index < slots.size(); ++index) {
     const Slot& slot = slots[index];
-    if (slot.is_selected) covered_count = index + 1;
-    if (slot.is_selected || slot.is_between_captures || slot.stream->reporter.is_refused()) continue;
-    if (slot.stream->reporter.is_next_frame_expected(now)) continue;
+    const bool is_present = slot.is_selected || slot.is_held();
+    if (is_present) covered_count = index + 1;
+    if (is_present || slot.is_between_captures || slot.stream->reporter.is_refused()) continue;
+    if (slot.is_next_frame_expected(now)) continue;
     if (find_refusal(slot, now, completion).reason == RefusalReason::kNone) return covered_count;
   }
   return completion == Completion::kOptional ? covered_count : slots.size();
@@ -153,7 +187,7 @@ void plan_missing_stream(const Slot& slot, bool is_covered, TimePoint now, Compl
   if (reporter.is_refused()) return;
   if (!is_covered) {
     plan.is_complete = false;
-  } else if (!reporter.is_next_frame_expected(now)) {
+  } else if (!slot.is_next_frame_expected(now)) {
     plan.status_changes.push_back(refusal);
   } else if (!reporter.get_record().is_refused()) {
     plan.status_changes.push_back({.stream = slot.stream, .status = reporter.describe_missing_frame(now)});
@@ -165,6 +199,12 @@ InstantPlan build_plan(std::span<const Slot> slots, TimePoint now, Completion co
   const size_t covered_count = count_covered_slots(slots, now, completion);
   for (size_t index = 0; index < slots.size(); ++index) {
     const Slot& slot = slots[index];
+    if (slot.is_held()) {
+      const CaptureTiming& timing = slot.stream->reporter.get_record().last_frame.value().timing;
+      plan.held_capture_time = std::min(plan.held_capture_time, timing.earliest_time);
+      if (index < covered_count) plan.weight += slot.stream->buffer.get_weight();
+      continue;
+    }
     if (!slot.is_selected || index >= covered_count) {
       plan_missing_stream(slot, index < covered_count, now, completion, plan);
       continue;
@@ -193,16 +233,18 @@ bool is_better_plan(const InstantPlan& plan, const InstantPlan& best, const Plan
 InstantPlan find_best_plan(const PlanRequest& request, Completion max_completion, const DeliveryGate& gate,
                            const Synchronizer& synchronizer, PlayoutStreamMap& streams) {
   InstantPlan best;
+  bool has_selected_frame = false;
   for (const View& view : gate.get_views().get_views()) {
     if (view.id > gate.get_views().get_acknowledged_id()) break;
     const Completion completion = view.id >= request.min_complete_view_id ? max_completion : Completion::kOptional;
-    std::vector<Slot> slots = collect_slots(view, request.tick, synchronizer, streams);
+    std::vector<Slot> slots = collect_slots(view, request, gate, synchronizer, streams);
     hold_unsynchronized_streams(slots, request.now);
     refuse_harmful_entries(slots, gate);
     for (const Slot& anchor : slots) {
       if (!anchor.has_frame || anchor.entry_failure.reason != RefusalReason::kNone) continue;
       select_frames(slots, anchor, synchronizer);
       if (excludes_top_frame_for_clock_error(slots)) continue;
+      has_selected_frame = true;
       InstantPlan plan = build_plan(slots, request.now, completion);
       if (!plan.is_complete && completion != Completion::kOptional) {
         plan = build_plan(slots, request.now, Completion::kOptional);
@@ -214,6 +256,7 @@ InstantPlan find_best_plan(const PlanRequest& request, Completion max_completion
     }
   }
   best.tick = request.tick;
+  best.is_held_back = has_selected_frame && best.delivered.empty();
   return best;
 }
 

@@ -4,6 +4,9 @@
 // view's ranking downward. A missing stream is passed if it stands refused, or can be refused for a true reason; any
 // other missing stream ends the instant. The plan with the most weight in the *latest* view wins, so during a view
 // change the previous view competes with the prefix of the new one.
+//
+// A plan delivers the frames of one timeline. A stream of another timeline is passed if the application holds it, and
+// is refused with the transient cause `frame_missing` if its frame is queued. Otherwise it is missing like any other.
 #pragma once
 
 #include "core/playout/synchronizer.h"
@@ -19,6 +22,7 @@ enum class Completion : uint8_t {
 
 struct PlanRequest {
   TimePoint now;
+  TimelineId timeline_id = SiteId::kNone;
   Tick tick;
   Completion completion = Completion::kOptional;
   uint64_t min_complete_view_id = 0;  // `completion` applies from this view on.
@@ -36,7 +40,9 @@ struct InstantPlan {
   std::vector<PlayoutStream*> blocked;       // A short pause before their key frame would have let these enter.
   std::vector<StatusChange> unsynchronized;  // These have a frame outside the sync window.
   std::vector<StatusChange> status_changes;  // To be reported before the instant.
+  TimePoint held_capture_time = kNever;      // The earliest capture of the other timelines' held frames.
   double weight = 0;
+  bool is_held_back = false;  // Nothing is delivered, although a frame could be after a higher rank has joined.
   bool is_complete = false;
 };
 

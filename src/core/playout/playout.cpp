@@ -20,7 +20,8 @@ Playout::Playout(const PlayoutOptions& options) : settings_{.options = options} 
 
 void Playout::start_playout(TimePoint now) {
   gate_.start_playout(now);
-  skip_ticks(now + kAsymmetryMargin, FrameDropCause::kExpired);
+  start_time_ = now + kAsymmetryMargin;
+  for (auto& [timeline_id, timeline] : timelines_) skip_ticks(timeline, start_time_, FrameDropCause::kExpired);
 }
 
 void Playout::set_timing(Duration deadline, Duration period, SyncScope sync_scope) {
@@ -46,7 +47,7 @@ void Playout::add_view(TimePoint now, std::vector<StreamId> ranking) {
     stream.buffer.set_weight(now, 1 / static_cast<double>(index + 1));
   }
   // A viewer that is not being served has nothing to recover.
-  if (now - release_timer_.get_instant_time() > kRecoveryTimeout || live_streams_.empty()) recovered_time_ = now;
+  if (now - instant_time_ > kRecoveryTimeout || live_streams_.empty()) recovered_time_ = now;
   pending_plan_.reset();
   gate_.add_view(now, std::move(ranking));
   update_live_streams(now);
@@ -96,7 +97,8 @@ void Playout::set_gateway_status(TimePoint now, const StreamStatus& status) {
 void Playout::record_frame_start(const FrameInfo& info) {
   const auto entry = streams_.find(info.track.get_stream());
   if (entry == streams_.end() || info.track.layer >= kMaxLayerCount) return;
-  entry->second.buffer.record_frame_start(info, synchronizer_.get_position(entry->second.buffer));
+  StreamBuffer& buffer = entry->second.buffer;
+  buffer.record_frame_start(info, get_timeline(entry->first).synchronizer.get_position(buffer));
   is_poll_time_stale_ = true;
 }
 
@@ -116,6 +118,7 @@ void Playout::receive_frame(TimePoint now, const FrameInfo& info, const Envelope
     return;
   }
   PlayoutStream& stream = entry->second;
+  const Timeline& timeline = get_timeline(entry->first);
   PlayoutFrame frame{.stream = entry->first,
                      .epoch = envelope.epoch,
                      .sequence = envelope.sequence,
@@ -130,12 +133,12 @@ void Playout::receive_frame(TimePoint now, const FrameInfo& info, const Envelope
                      .published_layer_count = envelope.layer_count,
                      .dependent_layer_mask = envelope.dependent_layer_mask};
   const auto cause =
-      stream.buffer.receive_layer(now, layer, std::move(frame), synchronizer_.get_position(stream.buffer));
+      stream.buffer.receive_layer(now, layer, std::move(frame), timeline.synchronizer.get_position(stream.buffer));
   if (cause) statistics_.count_drop(*cause);
   if (cause == FrameDropCause::kLate) stream.reporter.record_late_frame(now, timing);
   if (cause == FrameDropCause::kOvertaken &&
-      timing.capture_time < instant_timing_.capture_time + (2 * settings_.tick_period))
-    stream.reporter.record_missed_instant(now, timing, instant_timing_);
+      timing.capture_time < timeline.instant_timing.capture_time + (2 * settings_.tick_period))
+    stream.reporter.record_missed_instant(now, timing, timeline.instant_timing);
   if (stream.buffer.is_excluded()) update_exclusions(now);  // The streams that it yields to may have stopped.
   pending_plan_.reset();
   is_poll_time_stale_ = true;
@@ -143,8 +146,24 @@ void Playout::receive_frame(TimePoint now, const FrameInfo& info, const Envelope
 
 std::vector<KeyframeRequest> Playout::list_keyframe_requests(TimePoint now) const {
   std::vector<KeyframeRequest> requests;
-  for (const PlayoutStream* stream : live_streams_) keyframe_aligner_.append_requests(now, stream->buffer, requests);
+  for (const auto& [timeline_id, timeline] : timelines_) {
+    for (const PlayoutStream* stream : timeline.live_streams)
+      timeline.keyframe_aligner.append_requests(now, stream->buffer, requests);
+  }
   return requests;
+}
+
+TimePoint Playout::get_next_request_time(TimePoint now) const {
+  TimePoint time = kNever;
+  for (const auto& [timeline_id, timeline] : timelines_)
+    time = std::min(time, timeline.keyframe_aligner.get_next_request_time(now));
+  return time;
+}
+
+double Playout::take_quality(TimePoint now, TimePoint start_time) {
+  double quality = 0;
+  for (auto& [timeline_id, timeline] : timelines_) quality += timeline.quality_meter.take_quality(now, start_time);
+  return std::min(1.0, quality);
 }
 
 std::vector<StreamStatus> Playout::list_unsynchronized_streams() const {
@@ -177,23 +196,41 @@ std::vector<StreamId> Playout::list_live_streams() const {
   return streams;
 }
 
+Timeline& Playout::get_timeline(StreamId stream) {
+  const TimelineId timeline_id = settings_.get_timeline_id(stream);
+  const auto [entry, is_new] = timelines_.try_emplace(timeline_id, timeline_id, settings_, gate_, wakeup_);
+  if (is_new) entry->second.synchronizer.skip_ticks(start_time_);
+  return entry->second;
+}
+
 void Playout::update_live_streams(TimePoint now) {
   live_streams_.clear();
+  for (auto& [timeline_id, timeline] : timelines_) {
+    timeline.streams.clear();
+    timeline.live_streams.clear();
+  }
   const std::vector<StreamId> live_ids = list_live_streams();
   const bool is_full = streams_.size() > kMaxStreamCount;
   for (auto entry = streams_.begin(); entry != streams_.end();) {
     PlayoutStream& stream = entry->second;
     const bool is_live = std::ranges::binary_search(live_ids, entry->first);
+    Timeline& timeline = get_timeline(entry->first);
     if (is_live) {
       live_streams_.push_back(&stream);
+      timeline.live_streams.push_back(&stream);
     } else {
       stream.reporter.set_gateway_status(now, {});
       stream.buffer.set_gateway_status(now, {});
       stream.reporter.set_sync_failure(now, {});
     }
     const bool is_obsolete = !is_live && (is_full || now - stream.buffer.get_last_use_time() > kStreamRetentionTime);
+    if (!is_obsolete) timeline.streams.push_back(&stream);
     entry = is_obsolete ? streams_.erase(entry) : std::next(entry);
   }
+  std::erase_if(timelines_, [](const auto& entry) { return entry.second.streams.empty(); });
+  ranked_timelines_.clear();
+  for (auto& [timeline_id, timeline] : timelines_) ranked_timelines_.push_back(&timeline);
+  std::ranges::stable_sort(ranked_timelines_, std::greater{}, &Timeline::get_max_weight);
 }
 
 // No frame of an inter-coded stream can be left out, so instants follow the fastest one.
@@ -213,7 +250,7 @@ void Playout::update_tick_period() {
 // stream.
 void Playout::update_exclusions(TimePoint now) {
   if (settings_.options.deadline == 0us && settings_.sync_scope != SyncScope::kSite) {
-    exclude_slow_cameras(now, live_streams_);
+    for (const auto& [timeline_id, timeline] : timelines_) exclude_slow_cameras(now, timeline.live_streams);
   } else {
     for (PlayoutStream* stream : live_streams_) stream->buffer.set_excluded(false);
   }

@@ -3,14 +3,12 @@
 // Nothing is decided ahead: each poll_event call takes the oldest tick from the Synchronizer, asks the ReleaseTimer
 // whether it is due, and checks deadlines with the time of that call. The status changes that the tick's plan needs are
 // returned first. This class connects the parts, and owns only the poll schedule and the time of the last recovery.
+// Each Timeline has its own ticks.
 #pragma once
 
 #include "core/playout/backlog_monitor.h"
 #include "core/playout/instant_planner.h"
-#include "core/playout/keyframe_aligner.h"
-#include "core/playout/quality_meter.h"
-#include "core/playout/release_timer.h"
-#include "core/playout/stream_entry.h"
+#include "core/playout/timeline.h"
 
 namespace viewcast {
 
@@ -52,12 +50,10 @@ class Playout {
   [[nodiscard]] std::vector<StreamStatus> list_unsynchronized_streams() const;
   // Those, and the streams that are refused for a slow camera or a clock error, of which the gateway may not know.
   [[nodiscard]] std::vector<StreamStatus> list_reported_refusals() const;
-  double take_quality(TimePoint now, TimePoint start_time) { return quality_meter_.take_quality(now, start_time); }
+  double take_quality(TimePoint now, TimePoint start_time);
   [[nodiscard]] std::vector<KeyframeRequest> list_keyframe_requests(TimePoint now) const;
   // When that list next grows without any input.
-  [[nodiscard]] TimePoint get_next_request_time(TimePoint now) const {
-    return keyframe_aligner_.get_next_request_time(now);
-  }
+  [[nodiscard]] TimePoint get_next_request_time(TimePoint now) const;
   [[nodiscard]] const ViewHistory& get_views() const { return gate_.get_views(); }
   [[nodiscard]] const PlayoutSettings& get_settings() const { return settings_; }
   // The streams of every view from the one in effect to the latest.
@@ -65,26 +61,30 @@ class Playout {
   [[nodiscard]] const PlayoutStatistics& get_statistics() const { return statistics_; }
 
  private:
-  [[nodiscard]] PlanRequest make_plan_request(TimePoint now, const Tick& tick) const;
-  [[nodiscard]] bool can_answer_view(TimePoint now, const InstantPlan& plan) const;
+  [[nodiscard]] PlanRequest make_plan_request(TimePoint now, const Timeline& timeline, const Tick& tick) const;
+  [[nodiscard]] bool can_answer_view(TimePoint now, const Timeline& timeline, const InstantPlan& plan) const;
   // Returns whether it has dropped a frame, which invalidates `plan`.
-  bool drop_withheld_frames(const InstantPlan& plan);
+  bool drop_withheld_frames(const Timeline& timeline, const InstantPlan& plan);
   // Whether an overloaded application would process `plan` while the key frame that a higher rank awaits is queued.
-  [[nodiscard]] bool delays_higher_rank(TimePoint now, const InstantPlan& plan) const;
-  std::optional<InstantPlan> plan_due_tick(TimePoint now);
+  [[nodiscard]] bool delays_higher_rank(TimePoint now, const Timeline& timeline, const InstantPlan& plan) const;
+  std::optional<InstantPlan> plan_due_tick(TimePoint now, Timeline& timeline);
+  std::optional<InstantPlan> plan_next_instant(TimePoint now);
   std::optional<ViewerEvent> poll_tick(TimePoint now);
   std::optional<ViewerEvent> deliver_instant(TimePoint now, InstantPlan plan);
   // Removes the streams that the gate withholds from `plan`.
   std::optional<ViewerEvent> propose_instant(TimePoint now, InstantPlan& plan);
-  void record_instant(TimePoint now, const InstantPlan& plan, std::span<const PlayoutFrame> frames);
+  void record_instant(TimePoint now, Timeline& timeline, const InstantPlan& plan, std::span<const PlayoutFrame> frames);
   // Drops the frames of the ticks before `end`, and any that arrive later. Without a cause, each gets its own.
-  void skip_ticks(TimePoint end, std::optional<FrameDropCause> cause = std::nullopt);
+  void skip_ticks(Timeline& timeline, TimePoint end, std::optional<FrameDropCause> cause = std::nullopt);
+  void drop_expired_ticks(TimePoint now, Timeline& timeline);
   void drop_frames_before(PlayoutStream& stream, TimePoint end, std::optional<FrameDropCause> cause = std::nullopt);
 
   std::optional<ViewerEvent> poll_refusal(TimePoint now);
   // That of the latest view's top stream, if that view is unanswered and all its streams stand refused.
   [[nodiscard]] Refusal get_whole_view_refusal() const;
   [[nodiscard]] TimePoint compute_next_poll_time(TimePoint now) const;
+  // Creates the timeline if it does not exist.
+  Timeline& get_timeline(StreamId stream);
   void update_live_streams(TimePoint now);
   void update_tick_period();
   void update_exclusions(TimePoint now);
@@ -94,14 +94,13 @@ class Playout {
   const ViewHistory& views_ = gate_.get_views();
   PlayoutStreamMap streams_;
   std::vector<PlayoutStream*> live_streams_;
-  Synchronizer synchronizer_{settings_};
-  ReleaseTimer release_timer_{settings_, views_, synchronizer_};
-  EntryPause entry_pause_{settings_, gate_};
-  KeyframeAligner keyframe_aligner_{settings_};
+  WakeupEstimator wakeup_{settings_.options.min_wakeup_margin};
+  std::map<TimelineId, Timeline> timelines_;  // Every stream of streams_ is in one of them.
+  std::vector<Timeline*> ranked_timelines_;   // The same, by their highest ranks in the latest view.
   BacklogMonitor backlog_monitor_;
-  CaptureTiming instant_timing_{.capture_time = kDistantPast};  // Of the last instant's earliest frame.
+  TimePoint start_time_ = kDistantPast;
+  TimePoint instant_time_ = kDistantPast;  // Of any timeline.
   PlayoutStatistics statistics_;
-  QualityMeter quality_meter_{settings_};
 
   // The plan whose status changes are being reported. Planning again after each could undo the one before. Any change
   // to the views, the queues or the timing discards it.
@@ -109,7 +108,6 @@ class Playout {
   // A crash up to this time has been followed by a complete instant.
   TimePoint recovered_time_ = kDistantPast;
 
-  TimePoint empty_plan_time_ = kDistantPast;  // When the oldest tick last had nothing to deliver, since any input.
   bool is_poll_time_stale_ = true;
   TimePoint next_poll_time_ = kNever;
   bool is_draining_ = false;  // The last poll returned an event, so the next one is not a wake-up.

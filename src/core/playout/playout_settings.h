@@ -8,6 +8,9 @@ namespace viewcast {
 // Periods within this factor of each other count as equal, as those of 14.985 and 15 frames per second do.
 inline constexpr double kPeriodTolerance = 1.05;
 
+// The source site of a timeline's streams, or SiteId::kNone for the timeline of all streams (timeline.h).
+using TimelineId = SiteId;
+
 struct PlayoutOptions {
   SiteId local_site = SiteId::kNone;
   Duration min_wakeup_margin{};
@@ -24,6 +27,10 @@ struct PlayoutSettings {
   Duration tick_period = space_period;  // Between two instants.
   SyncScope sync_scope = SyncScope::kSpace;
 
+  [[nodiscard]] bool has_independent_sites() const { return options.sync_scope == SyncScope::kIndependent; }
+  [[nodiscard]] TimelineId get_timeline_id(StreamId stream) const {
+    return has_independent_sites() ? stream.site : SiteId::kNone;
+  }
   // The most by which the capture times of two streams may differ in an instant.
   [[nodiscard]] Duration get_window(StreamId first, StreamId second) const {
     const bool is_relaxed = sync_scope == SyncScope::kSite && first.site != second.site;

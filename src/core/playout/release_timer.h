@@ -10,10 +10,10 @@ namespace viewcast {
 
 class ReleaseTimer {
  public:
-  ReleaseTimer(const PlayoutSettings& settings, const ViewHistory& views, const Synchronizer& synchronizer)
-      : settings_(settings), views_(views), synchronizer_(synchronizer), wakeup_(settings.options.min_wakeup_margin) {}
+  ReleaseTimer(const PlayoutSettings& settings, const ViewHistory& views, const Synchronizer& synchronizer,
+               const WakeupEstimator& wakeup)
+      : settings_(settings), views_(views), synchronizer_(synchronizer), wakeup_(wakeup) {}
 
-  void record_wakeup_delay(Duration delay) { wakeup_.record_delay(delay); }
   void record_instant(TimePoint now) { instant_time_ = now; }
   [[nodiscard]] TimePoint get_instant_time() const { return instant_time_; }
 
@@ -36,7 +36,7 @@ class ReleaseTimer {
   const PlayoutSettings& settings_;
   const ViewHistory& views_;
   const Synchronizer& synchronizer_;
-  WakeupEstimator wakeup_;
+  const WakeupEstimator& wakeup_;
   TimePoint instant_time_ = kDistantPast;
 };
 

@@ -55,9 +55,11 @@ bool StatusReporter::is_next_frame_expected(TimePoint now) const {
 }
 
 Refusal StatusReporter::describe_missing_frame(TimePoint now) const {
+  const TimePoint start_time = is_next_frame_expected(now)
+                                   ? get_record().delivery_time
+                                   : std::max(get_record().delivery_time, buffer_.get_rank_time());
   return {RefusalReason::kUnreachable,
-          RefusalDetail::make_frame_missing(buffer_.get_stream().site, settings_.options.local_site,
-                                            now - get_record().delivery_time)};
+          RefusalDetail::make_frame_missing(buffer_.get_stream().site, settings_.options.local_site, now - start_time)};
 }
 
 Refusal StatusReporter::diagnose_absence(TimePoint now) const {

@@ -20,7 +20,15 @@ struct TickMove {
 enum class SyncScope : uint8_t {
   kSpace,  // All of them.
   kSite,   // Those of each source site. The whole instant is within one period plus 33 ms.
+  // An instant holds the frames of one source site, and waits for no other site. Only a viewer can select it.
+  kIndependent,
 };
+
+// A value that a peer has sent may be unknown, and then counts as kSpace.
+constexpr const char* get_sync_scope_name(SyncScope scope) {
+  if (scope == SyncScope::kIndependent) return "independent";
+  return scope == SyncScope::kSite ? "site" : "space";
+}
 
 // The ticks are tick_time + n / frames_per_second, for every integer n, with `move` applied.
 struct SpaceTiming {

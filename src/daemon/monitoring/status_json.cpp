@@ -271,7 +271,7 @@ class StatusConverter {
             {"refusal_count", viewer.refusal_count},
             {"is_paused", viewer.is_paused},
             {"is_outside", viewer.is_outside},
-            {"sync_scope", viewer.sync_scope == SyncScope::kSite ? "site" : "space"},
+            {"sync_scope", get_sync_scope_name(viewer.sync_scope)},
             {"deadline_ms", viewer.deadline > 0us ? Json(to_milliseconds(viewer.deadline)) : Json()},
             {"accepts_partial_frames", !viewer.needs_whole_frames},
             {"ranking", std::move(ranking)}};

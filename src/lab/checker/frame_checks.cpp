@@ -107,11 +107,18 @@ class SynchronizationCheck final : public ViewerObserver {
     } else {
       check_spread(latest - earliest, kSynchronizationWindow, tolerance);
     }
-    if (previous_capture_time_ >= earliest + tolerance) {
-      state_.report_violation("synchronization.order", "earliest capture {} us follows {} us", earliest.count(),
-                              previous_capture_time_.count());
+    for (const ResolvedFrame& frame : instant.frames) {
+      if (state_.get_timeline(frame.stream) == instant.timeline) continue;
+      state_.report_violation("synchronization.site", "{} is in an instant of another site",
+                              state_.get_name(frame.stream));
     }
-    previous_capture_time_ = earliest;
+    Duration& previous_capture_time =
+        previous_capture_times_.try_emplace(instant.timeline, Duration::min()).first->second;
+    if (previous_capture_time >= earliest + tolerance) {
+      state_.report_violation("synchronization.order", "earliest capture {} us follows {} us", earliest.count(),
+                              previous_capture_time.count());
+    }
+    previous_capture_time = earliest;
   }
 
  private:
@@ -136,7 +143,7 @@ class SynchronizationCheck final : public ViewerObserver {
   }
 
   CheckOptions options_;
-  Duration previous_capture_time_ = Duration::min();
+  std::map<TimelineKey, Duration> previous_capture_times_;
 };
 
 }  // namespace

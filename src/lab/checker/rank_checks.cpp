@@ -36,7 +36,7 @@ class RankOrderCheck final : public ViewerObserver {
       lowest_held = std::max(lowest_held, position);
     }
     for (auto position = ranking.begin(); position != lowest_held; ++position) {
-      if (instant.has_stream(*position) || state_.is_refused(*position)) continue;
+      if (state_.is_present(instant, *position) || state_.is_refused(*position)) continue;
       state_.report_violation("rank_order.gap", "{} is delivered without the higher-ranked {}",
                               state_.get_name(*lowest_held), state_.get_name(*position));
     }

@@ -98,7 +98,7 @@ class RecoveryCheck final : public ViewerObserver {
     if (!instant.frames.empty()) delivery_time_ = state_.now;
     std::erase_if(pending_, [&](const Recovery& recovery) {
       return instant.view_id >= recovery.view_id && instant.captures && instant.captures->start > recovery.fault_time &&
-             state_.is_complete(instant);
+             state_.is_complete(instant) && !holds_frame_before(instant, recovery.fault_time);
     });
   }
 
@@ -108,6 +108,13 @@ class RecoveryCheck final : public ViewerObserver {
     uint64_t view_id;
     bool was_served;  // Otherwise the view was still joining, and may never have had a timely path.
   };
+
+  [[nodiscard]] bool holds_frame_before(const ResolvedInstant& instant, Duration time) const {
+    return std::ranges::any_of(*instant.ranking, [&](StreamIndex stream) {
+      const auto held = state_.held_frames.find(stream);
+      return held != state_.held_frames.end() && !state_.is_refused(stream) && held->second.capture_time <= time;
+    });
+  }
 
   [[nodiscard]] bool is_wholly_refused(std::optional<uint64_t> view_id,
                                        const std::function<bool(StreamIndex)>& is_exempt) const {

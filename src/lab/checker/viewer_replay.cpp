@@ -46,6 +46,13 @@ class Replay {
     instant_.frames.clear();
     instant_.captures.reset();
     for (const history::DeliveredFrame& frame : event.frames) add_frame(frame);
+    instant_.timeline = instant_.frames.empty() ? std::nullopt : state_.get_timeline(instant_.frames.front().stream);
+    std::erase_if(state_.held_frames,
+                  [&](const auto& entry) { return state_.get_timeline(entry.first) == instant_.timeline; });
+    for (const ResolvedFrame& frame : instant_.frames) {
+      if (frame.source != nullptr && instant_.timeline)
+        state_.held_frames[frame.stream] = {state_.now, frame.source->capture_time};
+    }
     state_.effective_view_id = event.view_id;
     expire_statuses();
     notify_observers(&ViewerObserver::on_instant, instant_);
@@ -113,10 +120,18 @@ bool ViewerState::is_refused(StreamIndex stream) const {
   return found != statuses.end() && !found->second->is_granted;
 }
 
+bool ViewerState::is_present(const ResolvedInstant& instant, StreamIndex stream) const {
+  if (instant.has_stream(stream)) return true;
+  const auto held = held_frames.find(stream);
+  return held != held_frames.end() && is_granted(stream) &&
+         get_running_time_since(held->second.delivery_time) <=
+             from_seconds(1 / run.get_scenario().stream.fps) + kMaxOverdueTime + 1ms;
+}
+
 bool ViewerState::is_complete(const ResolvedInstant& instant) const {
   return instant.ranking != nullptr && !instant.frames.empty() &&
          std::ranges::all_of(*instant.ranking,
-                             [&](StreamIndex stream) { return instant.has_stream(stream) || is_refused(stream); });
+                             [&](StreamIndex stream) { return is_present(instant, stream) || is_refused(stream); });
 }
 
 ViewerState make_viewer_state(RunIndex& run, Report& report, size_t viewer_index,

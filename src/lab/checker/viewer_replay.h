@@ -19,6 +19,8 @@ namespace viewcast::checker {
 
 inline constexpr Duration kViewChangeLimit = 500ms;
 inline constexpr Duration kSynchronizationWindow = 33ms;
+// With SyncScope::kIndependent, a stream is held until its next frame is overdue by this.
+inline constexpr Duration kMaxOverdueTime = 200ms;
 // A stream that was delivered this recently still counts as held.
 inline constexpr Duration kDroppedFrameGrace = 250ms;
 
@@ -31,8 +33,19 @@ struct ResolvedFrame {
   size_t frame_index = 0;                          // In the stream's capture order.
 };
 
+// With SyncScope::kIndependent, the index of the site of an instant's frames. Otherwise all instants have the empty
+// value.
+using TimelineKey = std::optional<size_t>;
+
+// A frame of the last instant of its timeline.
+struct HeldFrame {
+  Duration delivery_time{};
+  Duration capture_time{};
+};
+
 struct ResolvedInstant {
   uint64_t view_id = 0;
+  TimelineKey timeline;
   const Ranking* ranking = nullptr;  // Null if the view was never sent.
   std::vector<ResolvedFrame> frames;
   std::optional<Interval> captures;  // The earliest and latest capture time among the recorded frames.
@@ -55,6 +68,7 @@ struct ViewerState {
   std::optional<uint64_t> latest_view_id;
   std::optional<uint64_t> effective_view_id;  // Of the last instant.
   std::map<StreamIndex, const history::StreamStatus*> statuses;
+  std::map<StreamIndex, HeldFrame> held_frames;
 
   [[nodiscard]] const Ranking* find_ranking(std::optional<uint64_t> view_id) const;
   [[nodiscard]] bool is_granted(StreamIndex stream) const;
@@ -62,7 +76,12 @@ struct ViewerState {
   [[nodiscard]] bool is_remote(StreamIndex stream) const {
     return run.get_stream(stream).site_index != viewer.site_index;
   }
-  // Whether `instant` is not empty and holds every stream of its view that is not refused.
+  [[nodiscard]] TimelineKey get_timeline(StreamIndex stream) const {
+    return viewer.sync_scope == scenario::SyncScope::kIndependent ? run.get_stream(stream).site_index : std::nullopt;
+  }
+  // Whether `instant` has the stream, or the application holds a frame of it from another timeline that is not overdue.
+  [[nodiscard]] bool is_present(const ResolvedInstant& instant, StreamIndex stream) const;
+  // Whether `instant` is not empty, and every stream of its view is present or refused.
   [[nodiscard]] bool is_complete(const ResolvedInstant& instant) const;
   [[nodiscard]] Duration get_running_time_since(Duration start) const { return clock.get_running_time(start, now); }
   [[nodiscard]] const std::string& get_name(StreamIndex stream) const { return run.get_stream(stream).name; }

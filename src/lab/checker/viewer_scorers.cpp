@@ -25,8 +25,9 @@ class QualityScorer final : public ViewerObserver {
 
   void on_instant(const ResolvedInstant& instant) override {
     if (!instant.captures || state_.now < Duration::zero() || state_.now >= state_.run.get_end_time()) return;
-    if (instant.captures->start < next_tick_start_) return;
-    next_tick_start_ = instant.captures->start + get_min_tick_distance(state_.run.get_scenario());
+    Duration& next_tick_start = next_tick_starts_.try_emplace(instant.timeline, Duration::min()).first->second;
+    if (instant.captures->start < next_tick_start) return;
+    next_tick_start = instant.captures->start + get_min_tick_distance(state_.run.get_scenario());
 
     const Ranking& ranking = find_ranking_at(state_.scored_rankings, state_.now);
     const bool is_scored = state_.run.is_scored(state_.now);
@@ -87,7 +88,7 @@ class QualityScorer final : public ViewerObserver {
   const CheckOptions& options_;
   ScoreSamples& samples_;
   double period_s_;
-  Duration next_tick_start_ = Duration::min();
+  std::map<TimelineKey, Duration> next_tick_starts_;
   std::vector<scenario::LayerSettings> layers_ = state_.run.get_scenario().stream.list_layers();
   Ratio quality_;
   double coverage_ = 0;  // The numerator.
@@ -213,14 +214,13 @@ class ContinuityScorer final : public RankingObserver {
   }
 
   void count_layer_drops(const ResolvedInstant& instant) {
-    for (const ResolvedFrame& previous : previous_frames_) {
+    for (const ResolvedFrame& previous : std::exchange(previous_frames_[instant.timeline], instant.frames)) {
       const size_t layer_count = instant.count_layers(previous.stream);
       if (layer_count == 0 || layer_count >= previous.delivered->get_layer_count() || !state_.run.is_scored(state_.now))
         continue;
       samples_.layer_drop_count +=
           std::ranges::count(find_ranking_at(state_.scored_rankings, state_.now), previous.stream);
     }
-    previous_frames_ = instant.frames;
   }
 
   void end_gap(Duration time) {
@@ -234,7 +234,7 @@ class ContinuityScorer final : public RankingObserver {
 
   PathDelays& path_delays_;
   ScoreSamples& samples_;
-  std::vector<ResolvedFrame> previous_frames_;
+  std::map<TimelineKey, std::vector<ResolvedFrame>> previous_frames_;
   bool needs_remote_ = false;
   Duration gap_start_{};
   std::optional<Duration> longest_gap_;

@@ -92,6 +92,7 @@ void read_viewers(const JsonField& gateway, double time_s, SiteSamples& site) {
     ViewerSamples& samples = site.viewers[key];
     const auto sync_scope = viewer.find_member("sync_scope");
     if (sync_scope && sync_scope->get_string() == "site") samples.sync_scope = scenario::SyncScope::kSite;
+    if (sync_scope && sync_scope->get_string() == "independent") samples.sync_scope = scenario::SyncScope::kIndependent;
     samples.deadline_ms = find_measurement(viewer, "deadline_ms");
     samples.accepts_partial_frames = viewer.find_boolean("accepts_partial_frames").value_or(true);
     samples.is_outside = viewer.find_boolean("is_outside").value_or(false);

@@ -47,7 +47,7 @@ inline constexpr std::array<std::string_view, 3> kSignalNames{"SIGKILL", "SIGTER
 inline constexpr std::array<std::string_view, 4> kCutPeerNames{"clients", "cameras", "viewers", "sites"};
 inline constexpr std::array<std::string_view, 3> kCutDirectionNames{"both", "outgoing", "incoming"};
 // Indexed by SyncScope.
-inline constexpr std::array<std::string_view, 2> kSyncScopeNames{"space", "site"};
+inline constexpr std::array<std::string_view, 3> kSyncScopeNames{"space", "site", "independent"};
 inline constexpr std::array<std::string_view, 2> kSiteRoleNames{"gateway", "edge"};
 
 // Returns the index in `names` of the value of `field`. Throws InputError.

@@ -135,7 +135,7 @@ struct KeyPose {
   Vector3 look_at{};
 };
 
-enum class SyncScope : uint8_t { kSpace, kSite };
+enum class SyncScope : uint8_t { kSpace, kSite, kIndependent };
 
 struct Viewer {
   std::string name;

@@ -1,5 +1,7 @@
 #include "lab/workload/client_options.h"
 
+#include <array>
+
 namespace viewcast::workload {
 
 PublisherOptions::PublisherOptions(const scenario::Scenario& scenario, size_t site_index)
@@ -16,10 +18,12 @@ viewcast_publisher_options PublisherOptions::get_options() const {
 }
 
 viewcast_viewer_options make_viewer_options(const scenario::Viewer& viewer) {
-  const bool has_site_scope = viewer.sync_scope == scenario::SyncScope::kSite;
+  // Indexed by scenario::SyncScope.
+  constexpr std::array kSyncScopes{VIEWCAST_SYNC_SCOPE_SPACE, VIEWCAST_SYNC_SCOPE_SITE,
+                                   VIEWCAST_SYNC_SCOPE_INDEPENDENT};
   return {.ranker = viewer.ranker.c_str(),
           .deadline_us = from_milliseconds(viewer.deadline_ms.value_or(0)).count(),
-          .sync_scope = has_site_scope ? VIEWCAST_SYNC_SCOPE_SITE : VIEWCAST_SYNC_SCOPE_SPACE,
+          .sync_scope = kSyncScopes.at(static_cast<size_t>(viewer.sync_scope)),
           .accepts_partial_frames = viewer.accepts_partial_frames};
 }
 

@@ -21,10 +21,11 @@ ViewerConfig make_viewer_config(const viewcast_viewer_options& options, const Id
   if (options.deadline_us < 0) throw InputError(fmt::format("deadline_us = {} is negative", options.deadline_us));
   // C allows any value in an enum, and C++ does not.
   const auto sync_scope = std::bit_cast<int>(options.sync_scope);
-  if (sync_scope < VIEWCAST_SYNC_SCOPE_DEFAULT || sync_scope > VIEWCAST_SYNC_SCOPE_SPACE) {
+  if (sync_scope < VIEWCAST_SYNC_SCOPE_DEFAULT || sync_scope > VIEWCAST_SYNC_SCOPE_INDEPENDENT) {
     throw InputError(fmt::format("sync_scope = {} is unknown", sync_scope));
   }
-  constexpr std::array<std::optional<SyncScope>, 3> kSyncScopes = {std::nullopt, SyncScope::kSite, SyncScope::kSpace};
+  constexpr std::array<std::optional<SyncScope>, 4> kSyncScopes = {std::nullopt, SyncScope::kSite, SyncScope::kSpace,
+                                                                   SyncScope::kIndependent};
   return {.site = identity.get_site_id(),
           .sync_scope = kSyncScopes.at(sync_scope),
           .deadline = std::min<Duration>(Duration(options.deadline_us), 1h),

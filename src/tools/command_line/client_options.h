@@ -28,8 +28,11 @@ inline void add_connection_options(CLI::App& command, std::vector<std::string>& 
 // The values in `options` are the defaults.
 inline void add_playout_options(CLI::App& command, viewcast_viewer_options& options) {
   add_choice_option(command, "--sync-scope", options.sync_scope,
-                    {{"space", VIEWCAST_SYNC_SCOPE_SPACE}, {"site", VIEWCAST_SYNC_SCOPE_SITE}},
-                    "Whether all frames of an instant are within 33 ms, or those of each site")
+                    {{"space", VIEWCAST_SYNC_SCOPE_SPACE},
+                     {"site", VIEWCAST_SYNC_SCOPE_SITE},
+                     {"independent", VIEWCAST_SYNC_SCOPE_INDEPENDENT}},
+                    "Whether all frames of an instant are within 33 ms, or those of each site, or whether each site "
+                    "has independent instants")
       ->default_str(options.sync_scope == VIEWCAST_SYNC_SCOPE_SITE ? "site" : "as the space is configured");
   command
       .add_option_function<int>(

@@ -30,6 +30,15 @@ TEST(LastHop, SendsAnInstantAsOneMessageAlthoughItsFramesArriveApart) {
   EXPECT_LE(viewer.counts.max_latency, options.cameras[3].delay + 5ms);
 }
 
+TEST(LastHop, HoldsNoFrameOfAViewerWithIndependentSites) {
+  ShowOptions options;
+  for (size_t index = 0; index < 4; ++index) options.cameras[index].delay = 20ms + (index * 10ms);
+  Show show(options);
+  const ShowViewer& viewer = show.add_viewer({}, {.sync_scope = SyncScope::kIndependent});
+  show.measure(5s, kCountedTime);
+  EXPECT_NEAR(viewer.counts.message_count, 4 * 60, 3);
+}
+
 TEST(LastHop, AViewerWithAmpleTimeAcknowledgesEveryFourthInstant) {
   ShowOptions options{.deadline = 600ms};
   for (size_t index = 0; index < 4; ++index) options.cameras[index].delay = 20ms + (index * 17ms);

@@ -20,9 +20,9 @@ struct PathConditions {
 
 class RandomRun : private RandomChoices {
  public:
-  explicit RandomRun(uint64_t seed)
+  RandomRun(uint64_t seed, bool has_independent_sites)
       : RandomChoices(seed),
-        scenario_(draw_scenario()),
+        scenario_(draw_scenario(has_independent_sites)),
         driver_(from_milliseconds(scenario_.deadline_ms), from_seconds(1 / scenario_.stream.fps), get_options()) {
     for (const scenario::Site& site : scenario_.sites) {
       const std::vector<TimePoint> capture_times = draw_capture_times(site.rig.has_value());
@@ -46,7 +46,7 @@ class RandomRun : private RandomChoices {
   [[nodiscard]] size_t get_event_count() const { return driver_.get_events().size(); }
 
  private:
-  scenario::Scenario draw_scenario() {
+  scenario::Scenario draw_scenario(bool has_independent_sites) {
     scenario::Scenario scenario{.duration_s = to_seconds(kRunDuration), .warmup_s = 0};
     scenario.deadline_ms = draw_choice({100, 300, 300, 800});
     scenario.stream.fps = draw_choice({5, 15, 15, 30, 60});
@@ -64,6 +64,7 @@ class RandomRun : private RandomChoices {
     scenario::Viewer& viewer = scenario.viewers.emplace_back(scenario::Viewer{.name = "viewer"});
     viewer.accepts_partial_frames = draw_choice({false, true, true});
     viewer.sync_scope = draw_choice({scenario::SyncScope::kSpace, scenario::SyncScope::kSite});
+    if (has_independent_sites) viewer.sync_scope = scenario::SyncScope::kIndependent;
     if (draw_choice({false, false, true})) viewer.deadline_ms = scenario.deadline_ms * 0.75;
     scenario.events = {{.action = scenario::SetCamera{.stream = "remote/0", .phase_ms = 30}}};
     return scenario;
@@ -71,7 +72,7 @@ class RandomRun : private RandomChoices {
 
   [[nodiscard]] PlayoutOptions get_options() const {
     const scenario::Viewer& viewer = scenario_.viewers.front();
-    return {.sync_scope = viewer.sync_scope == scenario::SyncScope::kSite ? SyncScope::kSite : SyncScope::kSpace,
+    return {.sync_scope = static_cast<SyncScope>(viewer.sync_scope),
             .deadline = from_milliseconds(viewer.deadline_ms.value_or(0)),
             .accepts_partial_frames = viewer.accepts_partial_frames};
   }
@@ -177,22 +178,30 @@ class RandomRun : private RandomChoices {
   history::RunHistory history_;
 };
 
-TEST(RandomInputTest, KeepsEveryPromiseWithoutBusyPolling) {
+void check_random_runs(uint64_t seed_count, bool has_independent_sites) {
+  const size_t timeline_count = has_independent_sites ? kSiteNames.size() : 1;
   size_t event_count = 0;
-  constexpr uint64_t kSeedCount = 600;
-  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
-    RandomRun run(seed);
+  for (uint64_t seed = 0; seed < seed_count; ++seed) {
+    RandomRun run(seed, has_independent_sites);
     for (const checker::Violation& violation : run.check_run().violations) {
       // The drawn input is not a scenario's load.
       if (violation.kind.starts_with("load")) continue;
       FAIL() << "seed " << seed << ": " << violation.kind << " at " << violation.time.count()
              << " us: " << violation.detail;
     }
-    ASSERT_LT(run.get_wakeup_count(), 10'000) << "seed " << seed;
+    ASSERT_LT(run.get_wakeup_count(), 10'000 * timeline_count) << "seed " << seed;
     EXPECT_EQ(run.get_withheld_frame_count(), 0) << "seed " << seed;
     event_count += run.get_event_count();
   }
-  EXPECT_GT(event_count, kSeedCount * 100);
+  EXPECT_GT(event_count, seed_count * 100);
+}
+
+TEST(RandomInputTest, KeepsEveryPromiseWithoutBusyPolling) {
+  check_random_runs(600, /*has_independent_sites=*/false);
+}
+
+TEST(RandomInputTest, KeepsEveryPromiseWithIndependentSites) {
+  check_random_runs(300, /*has_independent_sites=*/true);
 }
 
 }  // namespace

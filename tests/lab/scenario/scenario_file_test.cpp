@@ -153,7 +153,7 @@ TEST(ScenarioFile, ErrorsNameFileFieldAndValue) {
       {"/stream/layers", json::array(), "stream.layers is []"},
       {"/sites/2/rig/sensor_fps", 0, "sites[2].rig.sensor_fps is 0"},
       {"/viewers/1/deadline_ms", 301, "viewers[1].deadline_ms is 301"},
-      {"/viewers/1/sync_scope", "room", "one of space, site"},
+      {"/viewers/1/sync_scope", "room", "one of space, site, independent"},
       {"/events/13/rate_factor", 100, "rate_factor, 27500000 at most"},
       {"/stream/mbps", 5000, "stream.mbps 5000"},
   };

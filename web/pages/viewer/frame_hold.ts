@@ -42,6 +42,8 @@ export class FrameHold {
     if (heldFrames.length === 0) return;
     const captureTimeMs = heldFrames.reduce((sum, frame) => sum + frame.captureTimeMs, 0) / heldFrames.length;
     this.#instants.push({ frames: heldFrames, captureTimeMs });
+    // With independent playout, a distant studio's instant arrives after later ones of a near studio.
+    this.#instants.sort((first, second) => first.captureTimeMs - second.captureTimeMs);
     this.#releaseDueFrames();
   }
 

@@ -52,15 +52,16 @@ export function renderPanel(view: ViewState, status: ViewerStatus, pointCount: n
     ...(rows.length > 0 ? rows : [createElement("small", {}, "No camera contributes to this view")]),
   );
 
-  const { instantsPerSecond, mbps, latencyMs } = view.getRates();
+  const { instantsPerSecond, mbps, latenciesMs } = view.getRates();
   // The rate is a mean over the last seconds, which would contradict a list of refusals.
   const isAnyStreamLive = [...view.getStreamStates().values()].some(({ state }) => state !== "refused");
   const active = status.gateways.find((gateway) => gateway.isActive);
+  const deadlineLabel = `of ${status.deadlineMs} ms deadline`;
   getElement("statistics").replaceChildren(
     createStatistic("instants/s", (isAnyStreamLive ? instantsPerSecond : 0).toFixed(0)),
-    createStatistic(
-      `of ${status.deadlineMs} ms deadline`,
-      latencyMs === undefined ? "none" : `${latencyMs.toFixed(0)} ms`,
+    ...(latenciesMs.size === 0 ? [createStatistic(deadlineLabel, "none")] : []),
+    ...[...latenciesMs].map(([siteName, latencyMs]) =>
+      createStatistic(siteName ? `from ${siteName}` : deadlineLabel, `${latencyMs.toFixed(0)} ms`),
     ),
     ...(view.timing && active ? createTimingStatistics(view.timing) : []),
     createStatistic("Mbps", mbps.toFixed(1)),

@@ -11,15 +11,16 @@ const TRANSIENT_CAUSES: (RefusalDetail["cause"] | undefined)[] = ["between_captu
 export class ViewState {
   /** Of the last instant. */
   timing: InstantTiming | undefined;
-  /** Of the last instant, by stream in rank order. */
+  /** Of the last instant of each timeline, by stream. */
   layers = new Map<string, { deliveredCount: number; publishedCount: number; missingLayer?: RefusalDetail }>();
   readonly #rankings = new Map<number, string[]>(); // By view, from the one in effect to the latest.
   readonly #states = new Map<string, StreamState>();
   #effectiveRanking: string[] = [];
   #latestRanking: string[] = [];
-  #instants: { timeMs: number; latencyMs: number; size: number }[] = [];
+  #instants: { timeMs: number; latencyMs: number; size: number; timeline: string }[] = [];
 
-  applyEvent(event: ViewerEvent, pollTimeMs: number, payloadSize: number): void {
+  /** `timeline` is an instant's site with the sync scope "independent", and otherwise empty. */
+  applyEvent(event: ViewerEvent, pollTimeMs: number, payloadSize: number, timeline = ""): void {
     const timeMs = performance.now();
     if (event.type === "stream_status") {
       if (event.state === "refused" && TRANSIENT_CAUSES.includes(event.detail?.cause)) return;
@@ -34,20 +35,21 @@ export class ViewState {
       for (const viewId of this.#rankings.keys()) if (viewId < event.viewId) this.#rankings.delete(viewId);
       this.#expireStates();
       this.timing = event.timing;
-      this.layers = new Map(
-        event.frames.map((frame) => [
-          frame.stream,
-          {
-            deliveredCount: frame.layers.length,
-            publishedCount: frame.publishedLayerCount,
-            missingLayer: frame.missingLayer,
-          },
-        ]),
-      );
+      for (const stream of this.layers.keys()) {
+        if (stream.startsWith(timeline && `${timeline}/`) || !this.keepsLastFrame(stream)) this.layers.delete(stream);
+      }
+      for (const frame of event.frames) {
+        this.layers.set(frame.stream, {
+          deliveredCount: frame.layers.length,
+          publishedCount: frame.publishedLayerCount,
+          missingLayer: frame.missingLayer,
+        });
+      }
       this.#instants.push({
         timeMs,
         latencyMs: pollTimeMs - Math.min(...event.frames.map((frame) => frame.captureTimeMs)),
         size: payloadSize,
+        timeline,
       });
     }
     this.#instants = this.#instants.filter((instant) => instant.timeMs > timeMs - WINDOW_MS);
@@ -82,13 +84,20 @@ export class ViewState {
     return this.isCoarse(stream) ? "coarse" : (status?.state ?? "joining");
   }
 
-  getRates(): { instantsPerSecond: number; mbps: number; latencyMs: number | undefined } {
+  /** instantsPerSecond is of the fastest timeline, and latenciesMs is by timeline. */
+  getRates(): { instantsPerSecond: number; mbps: number; latenciesMs: Map<string, number> } {
     const instants = this.#instants.filter((instant) => instant.timeMs > performance.now() - WINDOW_MS);
-    const sumField = (field: "latencyMs" | "size") => instants.reduce((sum, instant) => sum + instant[field], 0);
+    const latenciesMs = new Map<string, number>();
+    let maxCount = 0;
+    for (const timeline of [...new Set(instants.map((instant) => instant.timeline))].sort()) {
+      const group = instants.filter((instant) => instant.timeline === timeline);
+      latenciesMs.set(timeline, group.reduce((sum, instant) => sum + instant.latencyMs, 0) / group.length);
+      maxCount = Math.max(maxCount, group.length);
+    }
     return {
-      instantsPerSecond: (1000 * instants.length) / WINDOW_MS,
-      mbps: (8 * sumField("size")) / WINDOW_MS / 1000,
-      latencyMs: instants.length === 0 ? undefined : sumField("latencyMs") / instants.length,
+      instantsPerSecond: (1000 * maxCount) / WINDOW_MS,
+      mbps: (8 * instants.reduce((sum, instant) => sum + instant.size, 0)) / WINDOW_MS / 1000,
+      latenciesMs,
     };
   }
 

@@ -85,7 +85,10 @@ class ViewerPage {
       },
       onInstant: ({ images, errors }) => {
         this.#images.addInstant(images, this.#view, performance.now());
-        this.#decodeErrors = errors;
+        const keptErrors = [...this.#decodeErrors].filter(
+          ([stream]) => !images.has(stream) && this.#view.keepsLastFrame(stream),
+        );
+        this.#decodeErrors = new Map([...keptErrors, ...errors]);
         this.#showImages();
       },
       onFailure: () => {
@@ -111,6 +114,12 @@ class ViewerPage {
     getElement("dashboard-link").hidden = isGuestToken(loadToken());
     streamCountInput.oninput = () => (this.#isStreamCountEdited = true);
     streamCountInput.onchange = () => setParameters({ streams: streamCountInput.value });
+    const isIndependent = getParameter("sync_scope") === "independent";
+    getElement("independent-playout").ariaPressed = String(isIndependent);
+    getElement("independent-playout").onclick = () => {
+      this.#navigation.holdPose();
+      location.assign(formatAddress({ sync_scope: isIndependent ? undefined : "independent" }));
+    };
     getElement("wall").onclick = () => {
       this.#navigation.holdPose();
       location.assign(formatAddress({ panels: "none" }));
@@ -185,7 +194,7 @@ class ViewerPage {
     } else if ("trackMessage" in report) {
       this.#sound.playMessage(report.trackMessage);
     } else {
-      this.#view.applyEvent(report.event, report.pollTimeMs, report.payloadSize);
+      this.#view.applyEvent(report.event, report.pollTimeMs, report.payloadSize, report.timeline);
       if (report.event.type === "stream_status") this.#showImages();
     }
   }

@@ -12,6 +12,7 @@ import {
 } from "viewcast";
 import { getErrorMessage } from "../dom.js";
 import { FrameHold, type Hold } from "./frame_hold.js";
+import { getSiteName } from "./shown_images.js";
 
 /** The options come first, once. Without a viewpoint, no stream is requested. */
 export type WorkerRequest =
@@ -22,7 +23,7 @@ export type WorkerRequest =
 
 /** `pollTimeMs` and capture times are on the worker's clock. An instant's payloads go only to `framePort`. */
 export type WorkerReport =
-  | { event: ViewerEvent; pollTimeMs: number; payloadSize: number }
+  | { event: ViewerEvent; pollTimeMs: number; payloadSize: number; timeline: string }
   | { sites: SiteLayout[]; tracks: TrackInfo[]; status: ViewerStatus }
   | { trackMessage: TrackMessage; pollTimeMs: number }
   | { error: unknown };
@@ -49,7 +50,8 @@ function createFrameHold(framePort: MessagePort): FrameHold {
   return hold;
 }
 
-function forwardEvent(event: ViewerEvent, pollTimeMs: number): void {
+function forwardEvent(event: ViewerEvent, pollTimeMs: number, isIndependent: boolean): void {
+  const timeline = isIndependent && event.type === "instant" ? getSiteName(event.frames[0]?.stream ?? "") : "";
   const layers = event.type === "instant" ? event.frames.flatMap((frame) => frame.layers) : [];
   const payloadSize = layers.reduce((sum, { payload }) => sum + payload.length, 0);
   if (event.type === "instant") {
@@ -61,7 +63,7 @@ function forwardEvent(event: ViewerEvent, pollTimeMs: number): void {
       layers: frame.layers.map((layer) => ({ ...layer, payload })),
     }));
   }
-  sendReport({ event, pollTimeMs, payloadSize });
+  sendReport({ event, pollTimeMs, payloadSize, timeline });
 }
 
 // Only an invalid option ends the attempts.
@@ -95,7 +97,7 @@ async function handleRequest(request: WorkerRequest): Promise<void> {
   frameHold = createFrameHold(request.framePort);
   const connected = (viewer = await connectWithRetries({
     ...request.options,
-    onEvent: forwardEvent,
+    onEvent: (event, pollTimeMs) => forwardEvent(event, pollTimeMs, request.options.syncScope === "independent"),
     onTrackMessage: (trackMessage) => sendReport({ trackMessage, pollTimeMs: performance.now() }),
   }));
   setInterval(

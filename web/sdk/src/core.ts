@@ -74,7 +74,7 @@ const DROP_CAUSES: DropCause[] = [
   "malformed",
 ];
 // In the order of SyncScope.
-const SYNC_SCOPES = ["space", "site"];
+const SYNC_SCOPES = ["space", "site", "independent"];
 const MAX_ARGUMENT = 1_000_000;
 const WASI_BAD_DESCRIPTOR = 8;
 
@@ -101,7 +101,7 @@ export class Core {
     const { ranker = "", syncScope, deadlineMs = 0, acceptsPartialFrames = false } = options;
     const scopeIndex = SYNC_SCOPES.indexOf(syncScope ?? "");
     if (syncScope !== undefined && scopeIndex < 0)
-      throw new RangeError(`syncScope is "${syncScope}", expected "space" or "site"`);
+      throw new RangeError(`syncScope is "${syncScope}", expected "space", "site" or "independent"`);
     checkRange("deadlineMs", deadlineMs);
     const core = new Core();
     // The C library links these for the message of a failed assertion, which then ends in a trap.

@@ -132,9 +132,11 @@ export interface ViewerOptions {
   ranker?: string;
   /**
    * Which frames of an instant lie within 33 ms: all of them ("space", the default), or those of each source site
-   * ("site"), so that free-running rigs of any phase appear together. The default is the space's.
+   * ("site"), so that free-running rigs of any phase appear together. With "independent", an instant holds the frames of
+   * only one site and waits for no other: keep a stream's last frame until it is refused, or an instant's view omits it.
+   * The default is the space's.
    */
-  syncScope?: "space" | "site";
+  syncScope?: "space" | "site" | "independent";
   /** From capture to delivery. The space's deadline is the default and the upper limit. */
   deadlineMs?: number;
   /** Whether a frame may hold only its first layers. By default it holds all of them, or its stream is refused. */
