@@ -31,6 +31,8 @@ await build({
     "pages/viewer/loader.ts",
     "pages/viewer/*_worker.ts",
     "pages/dashboard/dashboard.ts",
+    "pages/take/take.ts",
+    "pages/take/take_worker.ts",
     "pages/*.html",
     "pages/*.css",
     "examples/*",
@@ -57,6 +59,9 @@ await build({
   packages: "external",
 });
 copyFileSync("node_modules/three/LICENSE", `${assetDirectory}/three-license.txt`);
+copyFileSync("node_modules/@mcap/core/LICENSE", `${assetDirectory}/mcap-license.txt`);
+copyFileSync("node_modules/@foxglove/crc/LICENSE.md", `${assetDirectory}/crc-license.txt`);
+copyFileSync("node_modules/heap-js/LICENSE", `${assetDirectory}/heap-js-license.txt`);
 // opus-decoder ships no licence file. It has the author and the MIT licence of its dependency simple-yenc, and embeds libopus.
 copyFileSync("node_modules/simple-yenc/LICENSE", `${assetDirectory}/opus-decoder-license.txt`);
 copyFileSync("/usr/share/doc/libopus0/copyright", `${assetDirectory}/libopus-license.txt`);

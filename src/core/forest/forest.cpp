@@ -406,6 +406,14 @@ std::span<const TrackDescriptor> Forest::get_layers(StreamId stream) const {
   return implementation_->site_.catalog.get_layers(stream);
 }
 
+void Forest::append_published_streams(SiteId site, std::vector<StreamId>& streams) const {
+  const SiteCatalog* catalog = implementation_->site_.catalog.find_site_catalog(site);
+  if (catalog == nullptr) return;
+  for (const StreamDescription& description : catalog->streams) {
+    if (description.has_recent_frames) streams.push_back({site, description.camera_index});
+  }
+}
+
 bool Forest::has_recent_source_frames(StreamId stream) const {
   const StreamDescription* description = implementation_->site_.catalog.find_stream(stream);
   return description != nullptr && description->has_recent_frames;

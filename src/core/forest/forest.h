@@ -72,6 +72,8 @@ class Forest {
   // The source's descriptors, from layer 0; also while the stream is refused. Empty until the source has described it.
   // Both results are valid until the next call of a function that is not const.
   [[nodiscard]] std::span<const TrackDescriptor> get_layers(StreamId stream) const;
+  // Appends the streams of `site` for which has_recent_source_frames holds.
+  void append_published_streams(SiteId site, std::vector<StreamId>& streams) const;
   [[nodiscard]] const TrackDescriptor* find_descriptor(TrackId track) const;
   // Whether the source's catalog states that its gateway receives the camera's frames.
   [[nodiscard]] bool has_recent_source_frames(StreamId stream) const;

@@ -19,6 +19,7 @@ struct ViewerSubscription {
   bool is_ranked = false;   // Otherwise the stream is only retained.
   bool accepts_partial_frames = false;
   Duration deadline{};
+  bool needs_full_quality = false;  // The viewer records inside the studio.
 
   bool operator==(const ViewerSubscription&) const = default;
 };

@@ -135,16 +135,20 @@ AdvisedTrack EncoderAdvisor::describe_track(TimePoint now, TrackId id, const Tra
                      .peak_rate = std::max(state.peak_rate, descriptor.rate),
                      .is_base_layer = id.layer == 0 && descriptor.layer_count > 1,
                      .is_upper_layer = id.layer > 0};
+  // A recorded stream's top layer gets no copies, and so no limit. Its lower layers still fit the other sites' lines.
+  const bool is_top_layer = id.layer > 0 && id.layer + 1 == descriptor.layer_count;
+  bool is_unlimited = false;
   for (const ViewerSubscription& subscription : std::views::values(viewers_.get_subscribers(id.get_stream()))) {
     if (id.layer >= subscription.layer_count) continue;
     state.request_time = now;
+    is_unlimited |= is_top_layer && subscription.needs_full_quality;
     if (subscription.is_ranked) track.local_value += subscription.weight * descriptor.utility;
   }
   if (context_.forest->has_edge_demand(id)) state.request_time = now;
   for (const ChildEdge& edge : update_requests(now, id)) {
     state.request_time = now;
     const PeerId peer = neighbors_.get_link_peer(edge.child);
-    if (edge.is_speculative || edge.priority < kMaxEdgeValue || peer == PeerId::kNone) continue;
+    if (is_unlimited || edge.is_speculative || edge.priority < kMaxEdgeValue || peer == PeerId::kNone) continue;
     const PathStatus path = context_.transport.get_path_status(peer);
     track.copies.push_back({.child = edge.child,
                             .value = edge.priority,

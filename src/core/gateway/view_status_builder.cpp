@@ -123,6 +123,14 @@ std::optional<Duration> ViewStatusBuilder::get_shorter_deadline(const ViewReques
   return request.deadline;
 }
 
+std::vector<StreamId> ViewStatusBuilder::list_published_streams(PeerId peer) const {
+  std::vector<StreamId> streams;
+  for (const auto& [site, entry] : directory_.get_entries()) {
+    if (context_.access->is_permitted(peer, site)) context_.forest->append_published_streams(site, streams);
+  }
+  return streams;
+}
+
 std::vector<std::string> ViewStatusBuilder::get_site_names(const std::vector<StreamStatus>& statuses) const {
   std::set<std::string> names;
   for (const StreamStatus& status : statuses) {

@@ -18,6 +18,8 @@ class ViewStatusBuilder {
                             size_t index);
   // As for a viewer `peer` that accepts partial frames and has an ample last hop. The Forest must exist.
   [[nodiscard]] StreamStatus get_site_status(TimePoint now, PeerId peer, StreamId stream) const;
+  // As in ViewStatus. The Forest must exist.
+  [[nodiscard]] std::vector<StreamId> list_published_streams(PeerId peer) const;
   [[nodiscard]] std::vector<std::string> get_site_names(const std::vector<StreamStatus>& statuses) const;
   // Empty unless the stream is off the air for this viewer, or its credential excludes the stream.
   [[nodiscard]] std::optional<RefusalDetail> find_access_refusal(PeerId peer, StreamId stream) const;

@@ -158,8 +158,8 @@ bool ViewerService::may_status_be_stale(PeerId peer, const NativeViewer& viewer,
   const auto is_unreachable = [](const StreamStatus& status) {
     return status.state == StreamState::kUnreachable || status.detail.cause == RefusalCause::kNoFrames;
   };
-  return status_builder_.get_shorter_deadline(request) || std::ranges::any_of(viewer.streams, was_site_down) ||
-         std::ranges::any_of(viewer.statuses, is_unreachable) ||
+  return request.is_recording || status_builder_.get_shorter_deadline(request) ||
+         std::ranges::any_of(viewer.streams, was_site_down) || std::ranges::any_of(viewer.statuses, is_unreachable) ||
          !is_near_rate(context_.transport.get_path_status(peer).capacity, viewer.last_hop_capacity);
 }
 
@@ -217,6 +217,7 @@ void ViewerService::update_viewer(TimePoint now, PeerId peer, NativeViewer& view
     if (is_refusal(status.state) && !was_refused && index < request.ranking.size()) ++viewer.refusal_count;
   }
   view.site_names = status_builder_.get_site_names(view.streams);
+  if (request.is_recording && context_.forest) view.published_streams = status_builder_.list_published_streams(peer);
   context_.send_state(now, peer, Topic::kViewStatus, view, /*is_urgent=*/!is_overloaded());
   viewer.statuses = std::move(view.streams);
   if (context_.is_serving() && context_.is_open_to_clients) update_subscriptions(now, peer, viewer, request);
@@ -238,7 +239,8 @@ void ViewerService::update_subscriptions(TimePoint now, PeerId peer, const Nativ
          .weight = get_rank_weight(index),
          .is_ranked = index < request.ranking.size(),
          .accepts_partial_frames = request.accepts_partial_frames,
-         .deadline = status_builder_.get_shorter_deadline(request).value_or(context_.config.deadline)});
+         .deadline = status_builder_.get_shorter_deadline(request).value_or(context_.config.deadline),
+         .needs_full_quality = request.is_recording && !context_.access->is_outside(peer)});
   }
   forwarder_.set_subscriptions(now, peer, std::move(subscriptions));
 }

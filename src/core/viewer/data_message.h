@@ -19,6 +19,7 @@ struct DataMessage {
   // A reliable subscription also yields gaps. A gap stands for this many messages from `sequence` on.
   uint64_t gap_message_count = 0;
   DataGapReason gap_reason = DataGapReason::kLost;
+  bool is_private = false;  // As in DataPacket. Only a reliable subscription sets it.
 
   [[nodiscard]] bool is_gap() const { return gap_message_count > 0; }
   [[nodiscard]] uint64_t get_end_sequence() const { return sequence + (is_gap() ? gap_message_count : 1); }

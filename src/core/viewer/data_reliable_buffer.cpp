@@ -40,6 +40,7 @@ void DataReliableBuffer::receive_packet(TimePoint now, DataPacket packet, const 
   if (sequence < next_sequence_ || (is_full && sequence >= next_sequence_ + window_size_)) return;
   Entry& entry = entries_[sequence];
   if (entry.fragments.get_received_mask() == 0) entry.timing = timing;
+  entry.is_private |= packet.is_private;
   entry_byte_count_ -= entry.fragments.get_byte_count();
   entry.fragments.add_packet(std::move(packet));
   entry_byte_count_ += entry.fragments.get_byte_count();
@@ -77,6 +78,7 @@ std::optional<DataMessage> DataReliableBuffer::extract_next_message(TimePoint no
   const uint64_t complete_sequence = complete_entry != entries_.end() ? complete_entry->first : end_sequence_;
   if (complete_sequence == next_sequence_) {
     message.timing = complete_entry->second.timing;
+    message.is_private = complete_entry->second.is_private;
     message.payload = complete_entry->second.fragments.join_payloads();
   } else if (const DataGap* gap = find_gap(next_sequence_)) {
     message.gap_message_count = std::min(gap->end_sequence, complete_sequence) - next_sequence_;

@@ -47,6 +47,7 @@ class DataReliableBuffer {
  private:
   struct Entry {
     CaptureTiming timing;
+    bool is_private = false;
     DataFragments fragments;
     TimePoint request_time = kDistantPast;
   };

@@ -50,6 +50,7 @@ std::optional<SubscribedFrame> FrameSubscription::parse_frame(TimePoint now, con
                          .envelope = content->envelope,
                          .capture_time = std::min(timing.capture_time, now),
                          .is_keyframe = info.is_keyframe,
+                         .is_private = info.is_private,
                          .payload = content->payload};
 }
 
@@ -85,7 +86,7 @@ void FrameSubscription::request_keyframes(TimePoint now) {
 
 void FrameSubscription::set_streams(std::vector<StreamId> ranking, std::vector<StreamId> retained) {
   for (auto* streams : {&ranking, &retained}) streams->resize(std::min(streams->size(), kMaxRankingLength));
-  if (ranking == request_.ranking && retained == request_.retained) return;
+  if (request_.view_id > 0 && ranking == request_.ranking && retained == request_.retained) return;
   ++request_.view_id;
   request_.ranking = std::move(ranking);
   request_.retained = std::move(retained);

@@ -1,5 +1,5 @@
 // A subscription to the frames of ranked streams, without playout: it buffers, orders and discards nothing. To the
-// gateways it is a viewer. It has no clock, socket or thread.
+// gateways it is a viewer that records. It has no clock, socket or thread.
 //
 // The host reports sessions and messages, passes each complete frame through parse_frame, and calls advance after any
 // input and at the time that advance returned. Only advance sends.
@@ -30,6 +30,7 @@ struct SubscribedFrame {
   FrameEnvelope envelope;
   TimePoint capture_time;  // The best estimate on the subscriber's clock. It need not be proved.
   bool is_keyframe = false;
+  bool is_private = false;  // As in FrameInfo.
   ByteSpan payload;
 };
 
@@ -67,7 +68,8 @@ class FrameSubscription {
   PeerId active_gateway_ = PeerId::kNone;
   Duration deadline_{};
   Duration tick_period_{};
-  ViewRequest request_{.accepts_partial_frames = config_.accepts_partial_frames, .deadline = config_.deadline};
+  ViewRequest request_{
+      .accepts_partial_frames = config_.accepts_partial_frames, .deadline = config_.deadline, .is_recording = true};
   bool is_request_stale_ = false;
   std::map<TrackId, TimePoint> keyframe_request_times_;  // The earliest time of each track's next request.
 };

@@ -39,10 +39,13 @@ struct ViewRequest {
   // The most layers that the viewer needs of each stream of `ranking`. Streams past its end have no limit.
   std::vector<uint8_t> layer_limits;
   Duration deadline{};  // The viewer's own; 0 for the space's.
+  // The viewer needs ViewStatus::published_streams and, if it is inside the studio, that site's streams at full
+  // quality.
+  bool is_recording = false;
 
   static auto tie_fields(auto& self) {
     return std::tie(self.view_id, self.ranking, self.retained, self.predicted, self.expected,
-                    self.accepts_partial_frames, self.layer_limits, self.deadline);
+                    self.accepts_partial_frames, self.layer_limits, self.deadline, self.is_recording);
   }
 };
 
@@ -69,8 +72,12 @@ struct ViewStatus {
   uint64_t view_id = 0;
   std::vector<StreamStatus> streams;
   std::vector<std::string> site_names;  // Of the sites that the details of `streams` name.
+  // For ViewRequest::is_recording: the streams of the permitted sites that have recent frames, with or without a pose.
+  std::vector<StreamId> published_streams;
 
-  static auto tie_fields(auto& self) { return std::tie(self.view_id, self.streams, self.site_names); }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.view_id, self.streams, self.site_names, self.published_streams);
+  }
 };
 
 // What the viewer delivered in about the last second, for the operator.

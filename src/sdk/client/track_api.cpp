@@ -36,6 +36,7 @@ struct viewcast_track_client {  // NOLINT(readability-identifier-naming): a type
   TrackStrings message_strings;
   ByteVector payload;
   viewcast_track_message message{};
+  bool is_message_private = false;
   std::deque<std::pair<TrackStrings, viewcast_track_info>> tracks;
   std::vector<const viewcast_track_info*> track_pointers;
   std::vector<std::string> site_names;
@@ -216,6 +217,7 @@ viewcast_result viewcast_track_client_poll(viewcast_track_client* client, const 
                        .is_late = delivery->is_late,
                        .gap = get_gap(delivery->message),
                        .gap_message_count = delivery->message.gap_message_count};
+    client->is_message_private = delivery->message.is_private;
     *message = &client->message;
     return VIEWCAST_OK;
   });
@@ -249,4 +251,8 @@ Duration viewcast::get_space_deadline(viewcast_track_client& client) {
 uint64_t viewcast::count_unacknowledged_messages(viewcast_track_client& client) {
   const auto lock = client.endpoint.lock_state();
   return client.endpoint.count_unacknowledged_messages();
+}
+
+bool viewcast::is_last_message_private(viewcast_track_client& client) {
+  return client.is_message_private;
 }

@@ -89,7 +89,9 @@ const CommandRegistration kRecordRegistration([](CLI::App& application) {
       ->check(CLI::Range(0.0, 1e9).application_index(1));
   CLI::Option* position =
       command->add_option("--position", arguments->position, "X Y Z of a viewpoint that ranks the streams");
-  command->add_option("--stream", options.ranking, "The ranking: SITE/INDEX of each stream, best first")
+  command
+      ->add_option("--stream", options.ranking,
+                   "The ranking: SITE/INDEX of each stream, best first; either part may be *")
       ->excludes(position);
   CLI::Option* track =
       command->add_option("--track", options.tracks, "SITE/NAME of audio and data tracks; either part may be *");
@@ -161,14 +163,26 @@ const CommandRegistration kReplayRegistration([](CLI::App& application) {
 const CommandRegistration kExportRegistration([](CLI::App& application) {
   auto options = std::make_shared<recording::ExportOptions>();
   CLI::App* command =
-      application.add_subcommand("export", "Write a recording's layout, and a PLY point cloud for each instant");
+      application.add_subcommand("export", "Write a recording as PLY point clouds, WAV audio or MP4 video");
   command->add_option("file", options->file, "A file from `viewcast record`")->required();
-  command->add_option("output_directory", options->output_directory, "A new or empty directory")->required();
+  command
+      ->add_option("output", options->output_path,
+                   "NAME.mp4, NAME.wav, or a new or empty directory for PLY and WAV files")
+      ->required();
   command->add_option("--stream", options->streams, "SITE/INDEX of each stream; by default all");
   command->add_option("--start-s", options->start_seconds, "Skip this much of the recording")
       ->check(CLI::Range(0.0, 1e9));
   command->add_option("--duration-s", options->duration_seconds, "Stop after this long")->check(CLI::Range(0.001, 1e9));
-  command->add_flag("--layout-only", options->is_layout_only, "Write no point clouds");
+  command->add_flag("--layout-only", options->is_layout_only, "Write no point clouds and no audio");
+  CLI::Option* view = command->add_option_function<std::array<double, 6>>(
+      "--view", [options](const auto& values) { options->view = values; },
+      "For MP4: X,Y,Z,X,Y,Z of the eye and of the point that it looks at, as in the page's address");
+  view->delimiter(',');
+  command->add_option("--stage", options->stage_name, "For MP4: the site to look at; by default all")->excludes(view);
+  command->add_option("--size", options->picture_size, "For MP4: WIDTHxHEIGHT")
+      ->delimiter('x')
+      ->default_str("1280x720")
+      ->check(CLI::Range(16, 4096));
   command->callback([options] {
     if (!export_recording(*options)) throw CLI::RuntimeError(1);
   });

@@ -39,6 +39,7 @@ void CaptureQueue::add_frame(const SubscribedFrame& frame, TimePoint expiry_time
   }
   std::optional<Capture::Layer>& layer = entry->capture.layers.at(frame.track.layer);
   if (layer) return;
+  entry->capture.is_private |= frame.is_private;
   layer = {frame.is_keyframe, {frame.payload.begin(), frame.payload.end()}};
   queued_size_ += frame.payload.size();
 }

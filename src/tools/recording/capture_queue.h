@@ -25,6 +25,7 @@ struct Capture {
   FrameEnvelope envelope;
   TimePoint capture_time;
   std::array<std::optional<Layer>, kMaxLayerCount> layers;
+  bool is_private = false;  // A layer was captured off the air.
 
   [[nodiscard]] TimePoint get_tick_time() const { return capture_time - envelope.grid_offset; }
   // From layer 0 up to the first missing one.

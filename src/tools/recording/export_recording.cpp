@@ -1,4 +1,5 @@
 // Writes a recording's instants as PLY point clouds, and its layout as JSON and as tables of gateway files.
+// The name of the output may select audio or video instead.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -7,14 +8,14 @@
 #include <numbers>
 #include <utility>
 
+#include "core/view/stage_placement.h"
 #include "daemon/config/gateway_file.h"
 #include "platform/files/sync_file.h"
 #include "platform/files/write_file.h"
 #include "platform/log/log.h"
 #include "sdk/rgbd/payload_decoder.h"
+#include "tools/recording/export_source.h"
 #include "tools/recording/recorded_layout.h"
-#include "tools/recording/recording_commands.h"
-#include "tools/recording/recording_file.h"
 
 namespace viewcast::recording {
 namespace {
@@ -84,96 +85,83 @@ void create_empty_directory(const fs::path& directory) {
   if (!fs::is_empty(directory)) throw InputError(fmt::format("{}: the directory is not empty", directory.string()));
 }
 
-void write_layout(const ExportOptions& options, const std::string& text) {
-  for (const SiteLayout& site : parse_layout(text, options.file).sites) {
+// The poses are relative to the stage if the site's payloads are, so that a replaying site can move its stage.
+void write_layout(ExportSource& source) {
+  const ExportOptions& options = source.get_options();
+  const std::set<SiteId> relative_sites = source.list_studio_relative_sites();
+  for (const SiteLayout& site : parse_layout(source.get_layout_text(), options.file).sites) {
+    const bool is_relative = relative_sites.contains(make_site_id(site.site_name));
     const std::string comment =
-        fmt::format("# [site] needs stage = [{}]\n# and stage_yaw_deg = {:g}\n", fmt::join(site.stage, ", "),
-                    site.stage_yaw_radians * 180 / std::numbers::pi);
-    write_text_file(options.output_directory / (site.site_name + "-cameras.toml"),
-                    comment + format_camera_tables(site.cameras));
+        fmt::format("# [site] {} stage = [{}]\n# and stage_yaw_deg = {:g}\n", is_relative ? "had" : "needs",
+                    fmt::join(site.stage, ", "), site.stage_yaw_radians * 180 / std::numbers::pi);
+    const std::string tables = is_relative ? format_camera_tables(make_stage_relative(site).cameras, PoseOrigin::kStage)
+                                           : format_camera_tables(site.cameras);
+    write_text_file(options.output_path / (site.site_name + "-cameras.toml"), comment + tables);
   }
-  write_text_file(options.output_directory / "layout.json", text);
+  write_text_file(options.output_path / "layout.json", source.get_layout_text());
 }
 
-bool is_selected(const RecordedFrame& frame, const ExportOptions& options, uint64_t start_time_ns) {
-  const double time_seconds =
-      (static_cast<double>(frame.instant_time_ns - start_time_ns) / 1e9) - options.start_seconds;
-  return !frame.track && time_seconds >= 0 && time_seconds < options.duration_seconds &&
-         (options.streams.empty() ||
-          std::ranges::count(options.streams, parse_stream_name(frame.stream_name), parse_stream_name) > 0);
-}
-
-// `sites` has the layouts that apply before the recording states any.
-bool write_point_clouds(RecordingReader& reader, const ExportOptions& options, uint64_t start_time_ns,
-                        std::map<SiteId, SiteLayout> sites) {
-  const auto to_log_time_ns = [start_time_ns](double seconds) {
-    constexpr double kMaxSeconds = 4e9;
-    return start_time_ns + static_cast<uint64_t>(std::min(seconds, kMaxSeconds) * 1e9);
-  };
-  reader.skip_chunks_outside(
-      {to_log_time_ns(options.start_seconds), to_log_time_ns(options.start_seconds + options.duration_seconds)});
-  reader.set_layout_handler([&](std::string_view text) {
-    for (const SiteLayout& site : parse_layout(text, options.file).sites) sites[make_site_id(site.site_name)] = site;
-  });
-  PlyWriter writer(options.output_directory, start_time_ns);
+bool write_point_clouds(ExportSource& source) {
+  const fs::path& directory = source.get_options().output_path;
+  PlyWriter writer(directory, source.get_summary().start_time_ns);
   rgbd::PayloadDecoder decoder;
-  std::map<std::string, std::pair<size_t, std::string>> failures;  // Each stream's count, and its last error.
-  // A layout can lie between the frames of one instant. It applies from the next, so that a PLY file has one stage.
-  std::map<SiteId, SiteLayout> instant_sites;
-  std::optional<uint64_t> instant_time_ns;
-  while (const auto frame = reader.read_frame()) {
-    if (!is_selected(*frame, options, start_time_ns)) continue;
-    if (std::exchange(instant_time_ns, frame->instant_time_ns) != frame->instant_time_ns) instant_sites = sites;
-    std::vector layers{frame->payload};
-    for (const RecordedLayer& layer : frame->upper_layers) layers.push_back(layer.payload);
+  DecodeFailures failures;
+  source.read_selection(0us, [&](const RecordedFrame& frame, Duration /*time*/, const SiteLayout& site) {
+    if (frame.track) return;
+    std::vector layers{frame.payload};
+    for (const RecordedLayer& layer : frame.upper_layers) layers.push_back(layer.payload);
     viewcast_rgbd_point_cloud cloud{};
     try {
-      const SiteLayout& site = instant_sites[parse_stream_name(frame->stream_name).value_or(StreamId{}).site];
       decoder.set_stage(site.stage, site.stage_yaw_radians);
       cloud = decoder.decode_layers(layers);
     } catch (const InputError& error) {
-      auto& failure = failures[std::string(frame->stream_name)];
-      failure = {failure.first + 1, error.what()};
-      continue;
+      return failures.add_failure(frame.stream_name, error.what());
     }
-    writer.add_points(*frame, cloud);
-  }
+    writer.add_points(frame, cloud);
+  });
   const size_t file_count = writer.finish_sequence();
-  write_log_line("wrote {} PLY files to {}", file_count, options.output_directory.string());
-  for (const auto& [stream, failure] : failures) {
-    write_log_line("viewcast: {} frames of {} are not depth-plus-colour payloads: {}", failure.first, stream,
-                   failure.second);
-  }
-  if (file_count == 0 && failures.empty()) write_log_line("viewcast: the selected streams and times have no frame");
-  return file_count > 0 && failures.empty();
+  write_log_line("wrote {} PLY files to {}", file_count, directory.string());
+  const bool is_decoded = failures.check_streams();
+  if (file_count == 0 && is_decoded) write_log_line("viewcast: the selected streams and times have no frame");
+  return file_count > 0 && is_decoded;
+}
+
+bool write_directory(ExportSource& source) {
+  const ExportOptions& options = source.get_options();
+  if (options.is_layout_only && source.get_layout_text().empty())
+    throw InputError(fmt::format("{}: has no layout", options.file.string()));
+  create_empty_directory(options.output_path);
+  if (!source.get_layout_text().empty()) write_layout(source);
+  if (options.is_layout_only) return true;
+  if (!source.has_audio()) return write_point_clouds(source);
+  const bool is_audio_valid = write_audio(source, options.output_path / "audio.wav", options.output_path);
+  return (source.get_summary().streams.empty() || write_point_clouds(source)) && is_audio_valid;
 }
 
 }  // namespace
 
 bool export_recording(const ExportOptions& options) {
-  std::string layout;
-  std::map<SiteId, SiteLayout> first_sites;
-  const RecordingSummary summary = summarize_file(
-      options.file,
-      [&](std::string_view text) {
-        layout = merge_layouts(layout, text, options.file);
-        for (const SiteLayout& site : parse_layout(text, options.file).sites)
-          first_sites.try_emplace(make_site_id(site.site_name), site);
-      },
-      /*uses_index=*/options.start_seconds > 0 || std::isfinite(options.duration_seconds));
-  for (const std::string& stream : options.streams) check_stream(options.file, summary, stream);
-  if (options.is_layout_only && layout.empty())
-    throw InputError(fmt::format("{}: has no layout", options.file.string()));
-  create_empty_directory(options.output_directory);
-  if (!layout.empty()) write_layout(options, layout);
-  RecordingSource source(options.file, summary);
-  bool is_decoded = true;
-  if (!options.is_layout_only) {
-    source.read_recording([&](RecordingReader& reader) {
-      is_decoded = write_point_clouds(reader, options, summary.start_time_ns, first_sites);
-    });
+  const fs::path& output = options.output_path;
+  const bool is_video = matches_pattern("*.mp4", output);
+  const bool is_audio = matches_pattern("*.wav", output);
+  if (!is_video && (options.view || !options.stage_name.empty()))
+    throw InputError(fmt::format("--view and --stage need an output that ends with .mp4, not {}", output.string()));
+  if (is_video || is_audio) {
+    if (options.is_layout_only)
+      throw InputError(fmt::format("--layout-only needs a directory, not {}", output.string()));
+    if (exists(symlink_status(output))) throw InputError(fmt::format("{}: the file exists", output.string()));
+    if (!is_directory(absolute(output).parent_path()))
+      throw InputError(fmt::format("{}: no such directory", output.parent_path().string()));
   }
-  return check_integrity(options.file, summary) && !source.has_new_damage() && is_decoded;
+  ExportSource source(options, /*uses_index=*/!options.is_layout_only);
+  if (is_audio && !source.has_audio()) throw InputError(fmt::format("{}: has no audio track", options.file.string()));
+  bool is_written = false;
+  if (is_video) {
+    is_written = write_video(source, output);
+  } else {
+    is_written = is_audio ? write_audio(source, output, {}) : write_directory(source);
+  }
+  return source.check_chunks() && is_written;
 }
 
 }  // namespace viewcast::recording

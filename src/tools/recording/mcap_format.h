@@ -32,7 +32,10 @@ inline constexpr std::string_view kLayeredFrameEncoding = "viewcast.frame.v2";
 inline constexpr std::string_view kTrackEncoding = "viewcast.track.v1";
 // Each message on this topic is the whole layout, as JSON.
 inline constexpr std::string_view kLayoutTopic = "viewcast.layout";
-inline constexpr std::string_view kLayoutEncoding = "json";
+// These two have JSON too: what a studio's part of a take holds so far, and what a merged take lacks.
+inline constexpr std::string_view kPartTopic = "viewcast.part";
+inline constexpr std::string_view kTakeTopic = "viewcast.take";
+inline constexpr std::string_view kDocumentEncoding = "json";
 
 enum class Opcode : uint8_t {
   kInvalid = 0,

@@ -13,14 +13,15 @@ namespace viewcast::recording {
 
 struct RecordOptions {
   ConnectionOptions connection;
-  std::filesystem::path file;  // Must not exist.
-  std::vector<std::string> ranking;
+  std::filesystem::path file;                   // Must not exist.
+  std::vector<std::string> ranking;             // Either part of a name may be *.
   std::optional<viewcast_viewpoint> viewpoint;  // Replaces `ranking`.
   std::vector<std::string> tracks;              // Patterns of audio and data tracks.
   std::vector<std::string> site_names;          // That a wildcard must cover. Empty selects all that the gateway knows.
   // Only deadline_us and accepts_partial_frames apply.
   viewcast_viewer_options viewer{.accepts_partial_frames = true};
   Tolerances tolerances;
+  std::vector<std::string> excluded_tracks;  // Patterns.
 };
 
 // Records until should_stop(recorded frame count), which is called about every 10 ms. Returns whether the recording is
@@ -50,11 +51,16 @@ bool replay_recording(const ReplayOptions& given_options);
 
 struct ExportOptions {
   std::filesystem::path file;
-  std::filesystem::path output_directory;  // Must be absent or empty.
-  std::vector<std::string> streams;        // Empty selects all.
+  // A new file that ends with .wav or .mp4, or else a directory that is absent or empty.
+  std::filesystem::path output_path;
+  std::vector<std::string> streams;  // Empty selects all.
   double start_seconds = 0;
   double duration_seconds = std::numeric_limits<double>::infinity();
   bool is_layout_only = false;
+  // For an MP4 file: x, y and z of the eye and of the point that it looks at, or else a site. By default, all stages.
+  std::optional<std::array<double, 6>> view;
+  std::string stage_name;
+  std::array<int, 2> picture_size{1280, 720};
 };
 
 // Returns false if no frame is selected, or some could not be read or decoded; all others are written.

@@ -264,7 +264,7 @@ void RecordingReader::skip_chunks_outside(LogTimeRange range) {
     for (const uint16_t channel_id : chunk.channel_ids) {
       const auto channel = channels_.find(channel_id);
       const bool is_known = channel != channels_.end();
-      if (used_channel_ids.insert(channel_id).second || !is_known || channel->second.is_layout)
+      if (used_channel_ids.insert(channel_id).second || !is_known || channel->second.document_topic == kLayoutTopic)
         chunk.is_skipped = false;
       if (is_known && !channel->second.stream_name.empty())
         latest_start_time_ns = std::min(latest_start_time_ns, end_time_ns);
@@ -355,7 +355,7 @@ void RecordingReader::add_channel(FieldReader fields) {
     return;
   }
   if (!encoding.starts_with("viewcast.frame.")) {
-    channels_.try_emplace(channel_id, Channel{.is_layout = topic == kLayoutTopic && encoding == kLayoutEncoding});
+    channels_.try_emplace(channel_id, Channel{.document_topic = encoding == kDocumentEncoding ? topic : ""});
     return;
   }
   if (encoding != kFrameEncoding && encoding != kLayeredFrameEncoding) {
@@ -379,9 +379,12 @@ std::optional<RecordedFrame> RecordingReader::decode_message(FieldReader fields)
                   FileIntegrity::kCorrupt);
     return std::nullopt;
   }
-  if (channel->second.is_layout && layout_handler_) {
-    fields.read_bytes(sizeof(uint32_t) + (2 * sizeof(uint64_t)));  // The sequence number and the times.
-    layout_handler_(std::string(fields.get_remaining_bytes().begin(), fields.get_remaining_bytes().end()));
+  if (const auto handler = document_handlers_.find(channel->second.document_topic);
+      handler != document_handlers_.end() && handler->second) {
+    fields.read_integer<uint32_t>();  // The sequence number.
+    document_time_ns_ = fields.read_integer<uint64_t>();
+    fields.read_integer<uint64_t>();  // The publish time.
+    handler->second(std::string(fields.get_remaining_bytes().begin(), fields.get_remaining_bytes().end()));
   }
   if (channel->second.stream_name.empty()) return std::nullopt;
   fields.read_integer<uint32_t>();  // The low half of the sequence number.

@@ -47,7 +47,15 @@ class RecordingReader {
   [[nodiscard]] size_t get_damage_count() const { return damage_count_; }
   [[nodiscard]] FileIntegrity get_integrity() const { return integrity_; }
   // read_frame calls it with the JSON text of each layout that it passes.
-  void set_layout_handler(std::function<void(std::string_view)> handler) { layout_handler_ = std::move(handler); }
+  void set_layout_handler(std::function<void(std::string_view)> handler) {
+    set_document_handler(kLayoutTopic, std::move(handler));
+  }
+  // The same for another topic with JSON messages.
+  void set_document_handler(std::string_view topic, std::function<void(std::string_view)> handler) {
+    document_handlers_[std::string(topic)] = std::move(handler);
+  }
+  // The log time of the message for which a handler is being called.
+  [[nodiscard]] uint64_t get_document_time_ns() const { return document_time_ns_; }
 
  private:
   struct Record {
@@ -59,7 +67,7 @@ class RecordingReader {
     std::string stream_name;  // Empty for another encoding.
     bool is_layered = false;
     std::optional<TrackDeclaration> track;
-    bool is_layout = false;
+    std::string document_topic;  // Empty unless the messages are JSON.
     uint32_t tick_period_us = 0;
   };
 
@@ -102,7 +110,8 @@ class RecordingReader {
   size_t search_count_ = 0;
   uint64_t search_offset_ = kMagic.size();  // No chunk before it is still unread.
   FileIntegrity integrity_ = FileIntegrity::kIntact;
-  std::function<void(std::string_view)> layout_handler_;
+  std::map<std::string, std::function<void(std::string_view)>> document_handlers_;  // By topic.
+  uint64_t document_time_ns_ = 0;
 };
 
 struct StreamSummary {

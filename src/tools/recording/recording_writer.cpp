@@ -60,11 +60,11 @@ void RecordingWriter::index_message(Channel& channel, uint64_t time_ns) {
   append_fields(message_indices_[channel.id], time_ns, uint64_t{chunk_records_.size()});
 }
 
-void RecordingWriter::write_layout(uint64_t time_ns, std::string_view text) {
-  Channel& channel = declare_channel(kLayoutTopic, kLayoutEncoding, {});
+void RecordingWriter::write_document(std::string_view topic, uint64_t time_ns, std::string_view json_text) {
+  Channel& channel = declare_channel(topic, kDocumentEncoding, {});
   index_message(channel, time_ns);
   append_record(chunk_records_, Opcode::kMessage, channel.id, static_cast<uint32_t>(channel.message_count), time_ns,
-                time_ns, ByteSpan(reinterpret_cast<const uint8_t*>(text.data()), text.size()));
+                time_ns, ByteSpan(reinterpret_cast<const uint8_t*>(json_text.data()), json_text.size()));
 }
 
 void RecordingWriter::write_frame(const RecordedFrame& frame) {

@@ -23,7 +23,8 @@ class RecordingWriter {
 
   // Throws InputError past kMaxStreamCount streams.
   void write_frame(const RecordedFrame& frame);
-  void write_layout(uint64_t time_ns, std::string_view text);
+  void write_document(std::string_view topic, uint64_t time_ns, std::string_view json_text);
+  void write_layout(uint64_t time_ns, std::string_view text) { write_document(kLayoutTopic, time_ns, text); }
   void flush_chunk();
   void finish_file();
 

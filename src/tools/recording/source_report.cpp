@@ -15,6 +15,10 @@ Duration get_duration(const Gap& gap) {
 
 }  // namespace
 
+const char* get_gap_kind_name(GapKind kind) {
+  return std::array{"lost", "without all layers", "unverified", "withheld"}.at(static_cast<size_t>(kind));
+}
+
 bool matches_pattern(const std::string& pattern, const std::string& name) {
   return fnmatch(pattern.c_str(), name.c_str(), FNM_CASEFOLD) == 0;
 }
@@ -43,8 +47,7 @@ void SourceReport::add_gap(Gap gap) {
 }
 
 std::string SourceReport::format_gap(const Gap& gap) const {
-  constexpr std::array kKindNames{"lost", "without all layers", "unverified", "withheld"};
-  std::string text = fmt::format("{} from {:.2f} to {:.2f} s", kKindNames.at(static_cast<size_t>(gap.kind)),
+  std::string text = fmt::format("{} from {:.2f} to {:.2f} s", get_gap_kind_name(gap.kind),
                                  to_seconds(gap.start_time - start_time_), to_seconds(gap.end_time - start_time_));
   if (gap.sequence_count > 0)
     text += fmt::format(": {}s {} to {}", item_name_, gap.first_sequence, gap.first_sequence + gap.sequence_count - 1);

@@ -29,6 +29,18 @@ struct Gap {
   std::string cause;            // May be empty.
 };
 
+// "lost", "without all layers", "unverified" or "withheld".
+const char* get_gap_kind_name(GapKind kind);
+
+// What is known of a source so far. Every gap before last_item_time is listed or counted.
+struct SourceAccount {
+  std::string name;
+  uint64_t item_count = 0;
+  TimePoint last_item_time;  // The start of the recording without an item.
+  std::vector<Gap> gaps;
+  uint64_t unlisted_gap_count = 0;
+};
+
 struct Tolerances {
   Duration max_gap{};                            // A gap is tolerated if it is shorter.
   std::map<std::string, Duration> max_silences;  // By pattern. Other sources may be silent for any time.
@@ -58,6 +70,9 @@ class SourceReport {
   [[nodiscard]] bool is_empty() const { return item_count_ == 0 && gaps_.empty(); }
 
   [[nodiscard]] uint64_t get_item_count() const { return item_count_; }
+  [[nodiscard]] SourceAccount make_account(const std::string& name) const {
+    return {name, item_count_, last_item_time_, gaps_, unlisted_gap_count_};
+  }
   void append_verdict(const std::string& name, TimePoint stop_time, const Tolerances& tolerances,
                       Verdict& verdict) const;
 

@@ -31,7 +31,7 @@ class StreamCompleteness {
 
   // An empty list ends the recording.
   void set_required_streams(TimePoint now, std::span<const StreamId> streams);
-  // The layout lacked the camera of a required stream until layout_entry_time, so no viewpoint could rank it.
+  // The layout lacked the camera of a required stream until layout_entry_time, so no viewpoint or wildcard selected it.
   void record_late_camera(StreamId stream, TimePoint layout_entry_time);
   // Call it regularly for each stream of list_subscribed_streams.
   void record_refusal(TimePoint now, StreamId id, const StreamRefusal& refusal);
@@ -40,6 +40,7 @@ class StreamCompleteness {
 
   // The required streams, and those whose interval still awaits the frame that ends it.
   [[nodiscard]] std::vector<StreamId> list_subscribed_streams() const;
+  [[nodiscard]] const std::map<StreamId, SourceReport>& get_reports() const { return reports_; }
   // Ends every interval.
   void append_verdict(TimePoint stop_time, const Tolerances& tolerances,
                       const std::function<std::string(StreamId)>& get_name, Verdict& verdict);

@@ -40,6 +40,9 @@ class TrackCompleteness {
   [[nodiscard]] bool expects_messages() const;
   // Call it once, after stop_recording.
   void append_verdict(const Tolerances& tolerances, Verdict& verdict);
+  void append_accounts(std::vector<SourceAccount>& accounts) const {
+    for (const auto& [name, track] : tracks_) accounts.push_back(track.report.make_account(name));
+  }
 
  private:
   struct Track {

@@ -1,13 +1,17 @@
 #include "tools/recording/track_recorder.h"
 
+#include <algorithm>
+
 #include "core/base/error.h"
 #include "platform/runtime/process_clock.h"
+#include "sdk/client/track_inspection.h"
 #include "tools/stream_io/stream_commands.h"
 
 namespace viewcast::recording {
 
 TrackRecorder::TrackRecorder(const RecordOptions& options)
-    : completeness_(options.tracks, options.site_names, TimePoint(read_api_clock())) {
+    : excluded_patterns_(options.excluded_tracks),
+      completeness_(options.tracks, options.site_names, TimePoint(read_api_clock())) {
   if (options.tracks.empty()) return;
   client_.emplace(create_client<TrackClient>(options.connection, viewcast_track_client_options{}));
   try {
@@ -17,28 +21,35 @@ TrackRecorder::TrackRecorder(const RecordOptions& options)
   }
 }
 
+bool TrackRecorder::is_excluded(const std::string& track_name) const {
+  return std::ranges::any_of(excluded_patterns_,
+                             [&](const std::string& pattern) { return matches_pattern(pattern, track_name); });
+}
+
 void TrackRecorder::stop_recording() {
   completeness_.stop_recording(TimePoint(read_api_clock()));
 }
 
-void TrackRecorder::write_messages(RecordingWriter& writer, int64_t unix_offset_us,
+void TrackRecorder::write_messages(RecordingSink& sink, int64_t unix_offset_us,
                                    std::span<const std::string> site_names) {
   if (!client_) return;
   while (const viewcast_track_message* message = client_->poll_message()) {
-    if (!completeness_.record_message(*message)) continue;
+    if (is_excluded(message->track) || !completeness_.record_message(*message)) continue;
     const uint64_t time_ns = static_cast<uint64_t>(message->capture_time_us + unix_offset_us) * 1000;
-    writer.write_frame({.stream_name = message->track,
-                        .instant_time_ns = time_ns,
-                        .capture_time_ns = time_ns,
-                        .epoch = message->epoch,
-                        .sequence = message->sequence,
-                        .payload = {static_cast<const uint8_t*>(message->payload), message->payload_size},
-                        .track = TrackDeclaration{.format = message->format,
-                                                  .bits_per_second = message->bits_per_second,
-                                                  .messages_per_second = message->messages_per_second}});
+    sink.write_frame({.stream_name = message->track,
+                      .instant_time_ns = time_ns,
+                      .capture_time_ns = time_ns,
+                      .epoch = message->epoch,
+                      .sequence = message->sequence,
+                      .payload = {static_cast<const uint8_t*>(message->payload), message->payload_size},
+                      .track = TrackDeclaration{.format = message->format,
+                                                .bits_per_second = message->bits_per_second,
+                                                .messages_per_second = message->messages_per_second}},
+                     is_last_message_private(*client_->get_handle()));
   }
-  for (const viewcast_track_info& track : client_->list_tracks().value_or(std::vector<viewcast_track_info>()))
-    completeness_.record_listing(track);
+  for (const viewcast_track_info& track : client_->list_tracks().value_or(std::vector<viewcast_track_info>())) {
+    if (!is_excluded(track.track)) completeness_.record_listing(track);
+  }
   const TimePoint now(read_api_clock());
   const auto unreachable_names = client_->list_unreachable_sites();
   if (!unreachable_names || client_->get_connection_error() != nullptr) return completeness_.record_sites(now, {}, {});

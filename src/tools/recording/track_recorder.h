@@ -2,7 +2,7 @@
 #pragma once
 
 #include "tools/recording/recording_commands.h"
-#include "tools/recording/recording_writer.h"
+#include "tools/recording/recording_sink.h"
 #include "tools/recording/track_completeness.h"
 #include "viewcast/tracks.hpp"
 
@@ -14,12 +14,15 @@ class TrackRecorder {
   explicit TrackRecorder(const RecordOptions& options);
 
   // Adding `unix_offset_us` converts the library's clock to Unix time. `site_names` are those of the layout.
-  void write_messages(RecordingWriter& writer, int64_t unix_offset_us, std::span<const std::string> site_names);
+  void write_messages(RecordingSink& sink, int64_t unix_offset_us, std::span<const std::string> site_names);
   // No later message is recorded.
   void stop_recording();
   [[nodiscard]] TrackCompleteness& get_completeness() { return completeness_; }
 
  private:
+  [[nodiscard]] bool is_excluded(const std::string& track_name) const;
+
+  std::vector<std::string> excluded_patterns_;
   std::optional<TrackClient> client_;
   TrackCompleteness completeness_;
 };

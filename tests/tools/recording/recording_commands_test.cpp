@@ -103,7 +103,7 @@ TEST_F(RecordingCommandsTest, LayersAreReplayedAndRecordedAndAnAbsentStreamFails
 TEST(ExportRecordingTest, KeepsTheLayoutOfASiteThatLeftAndFailsForADamagedChunk) {
   const TemporaryDirectory directory;
   ExportOptions options{.file = directory.get_path() / "take.mcap",
-                        .output_directory = directory.get_path() / "intact",
+                        .output_path = directory.get_path() / "intact",
                         .is_layout_only = true};
   std::string content;
   RecordingWriter writer([&](ByteSpan bytes) { content.append(bytes.begin(), bytes.end()); });
@@ -115,14 +115,14 @@ TEST(ExportRecordingTest, KeepsTheLayoutOfASiteThatLeftAndFailsForADamagedChunk)
   writer.finish_file();
   std::ofstream(options.file) << content;
   EXPECT_TRUE(export_recording(options));
-  EXPECT_TRUE(exists(options.output_directory / "lon-cameras.toml"));
-  EXPECT_TRUE(exists(options.output_directory / "nyc-cameras.toml"));
+  EXPECT_TRUE(exists(options.output_path / "lon-cameras.toml"));
+  EXPECT_TRUE(exists(options.output_path / "nyc-cameras.toml"));
 
   content[content.find("xxxx")] = 'y';
   std::ofstream(options.file) << content;
-  options.output_directory = directory.get_path() / "damaged";
+  options.output_path = directory.get_path() / "damaged";
   EXPECT_FALSE(export_recording(options));
-  EXPECT_TRUE(exists(options.output_directory / "nyc-cameras.toml"));
+  EXPECT_TRUE(exists(options.output_path / "nyc-cameras.toml"));
 }
 
 TEST(ExportRecordingTest, AStageThatMovesBetweenTheFramesOfAnInstantAppliesFromTheNextInstant) {
@@ -139,7 +139,7 @@ TEST(ExportRecordingTest, AStageThatMovesBetweenTheFramesOfAnInstantAppliesFromT
 
   const TemporaryDirectory directory;
   const ExportOptions options{.file = directory.get_path() / "take.mcap",
-                              .output_directory = directory.get_path() / "clouds"};
+                              .output_path = directory.get_path() / "clouds"};
   std::string content;
   RecordingWriter writer([&](ByteSpan bytes) { content.append(bytes.begin(), bytes.end()); });
   writer.write_layout(0, format_layout({.sites = {{.site_name = "lon"}}}));
@@ -152,7 +152,7 @@ TEST(ExportRecordingTest, AStageThatMovesBetweenTheFramesOfAnInstantAppliesFromT
   writer.finish_file();
   std::ofstream(options.file) << content;
   ASSERT_TRUE(export_recording(options));
-  const auto read_cloud = [&](const char* name) { return read_file(options.output_directory / name, 1 << 20); };
+  const auto read_cloud = [&](const char* name) { return read_file(options.output_path / name, 1 << 20); };
   EXPECT_EQ(read_cloud("000001.ply"), read_cloud("000000.ply"));
   EXPECT_NE(read_cloud("000002.ply"), read_cloud("000000.ply"));
 }

@@ -1,0 +1,185 @@
+// Renders one picture for each tick of the selection, from each stream's newest frame, on all cores.
+#include <algorithm>
+#include <deque>
+#include <future>
+#include <mutex>
+#include <ranges>
+
+#include "sdk/rgbd/payload_decoder.h"
+#include "tools/recording/export_source.h"
+#include "tools/recording/point_renderer.h"
+#include "tools/recording/video_encoder.h"
+
+namespace viewcast::recording {
+namespace {
+
+// A frame stays in the picture for this long unless another replaces it, as on the take page.
+constexpr Duration kMaxFrameAge = 1s;
+// For a recording without ticks.
+constexpr Duration kDefaultPeriod = 33'333us;
+constexpr Duration kMinPeriod = 8ms;
+// A longer time without any frame is taken for a wrong timestamp.
+constexpr Duration kMaxPause = 6h;
+constexpr unsigned kMaxThreadCount = 16;
+constexpr double kCloseUpDistance = 4;
+
+struct StoredFrame {
+  std::string stream_name;
+  Duration time{};
+  std::vector<ByteVector> layers;
+  std::array<float, 3> stage{};
+  float stage_yaw_radians = 0;
+};
+
+using FrameSet = std::map<std::string, std::shared_ptr<const StoredFrame>, std::less<>>;
+
+// The eye, and the point that it looks at. For one stage, that is the viewer page's close-up.
+std::array<Eigen::Vector3d, 2> choose_view(const ExportSource& source) {
+  const ExportOptions& options = source.get_options();
+  if (const auto& view = options.view) return {Eigen::Vector3d(view->data()), Eigen::Vector3d(view->data() + 3)};
+  Eigen::AlignedBox3d stages;
+  std::vector<std::string> site_names;
+  for (const auto& [id, site] : source.get_first_sites()) {
+    site_names.push_back(site.site_name);
+    const bool has_stream =
+        std::ranges::any_of(std::views::keys(source.get_summary().streams), [site_id = id](const std::string& name) {
+          return parse_stream_name(name).value_or(StreamId{}).site == site_id;
+        });
+    if (options.stage_name.empty() ? has_stream : id == make_site_id(options.stage_name))
+      stages.extend(Eigen::Vector3f(site.stage.data()).cast<double>());
+  }
+  if (stages.isEmpty() && !options.stage_name.empty())
+    throw InputError(fmt::format("--stage is {:?}, but the recording's sites are: {}", options.stage_name,
+                                 fmt::join(site_names, ", ")));
+  if (stages.isEmpty()) stages.extend(Eigen::Vector3d::Zero());
+  const Eigen::Vector3d center = stages.center();
+  const Eigen::Vector3d outward(center.x(), 0, center.z());
+  const bool looks_outward = !options.stage_name.empty() && outward.norm() >= 0.1;
+  const double distance = kCloseUpDistance + (0.75 * stages.diagonal().norm());
+  return {center - (looks_outward ? outward.normalized() : Eigen::Vector3d(0, 0, -1)) * distance +
+              Eigen::Vector3d(0, 1.3 + (0.2 * distance), 0),
+          center + Eigen::Vector3d(0, 1.15, 0)};
+}
+
+PointRenderer create_renderer(const ExportSource& source) {
+  const auto [eye, target] = choose_view(source);
+  if (!eye.allFinite() || !target.allFinite() || eye == target)
+    throw InputError("--view must be two different points, with finite coordinates");
+  const auto [width, height] = source.get_options().picture_size;
+  if (width % 2 != 0 || height % 2 != 0)
+    throw InputError(fmt::format("--size is {}x{}, expected even numbers", width, height));
+  return {{eye.x(), eye.y(), eye.z()}, {target.x(), target.y(), target.z()}, width, height};
+}
+
+class PictureSequence {
+ public:
+  PictureSequence(const PointRenderer& renderer, Duration period, VideoEncoder& encoder)
+      : renderer_(renderer), period_(period), encoder_(encoder) {}
+
+  void add_frame(const RecordedFrame& frame, Duration time, const SiteLayout& site) {
+    if (time - get_picture_time() > kMaxPause) throw InputError("the recording has no frame for over 6 hours");
+    while (time > get_picture_time() + period_ / 2) start_picture();
+    StoredFrame stored{std::string(frame.stream_name), time, {}, site.stage, site.stage_yaw_radians};
+    stored.layers.emplace_back(frame.payload.begin(), frame.payload.end());
+    for (const RecordedLayer& layer : frame.upper_layers)
+      stored.layers.emplace_back(layer.payload.begin(), layer.payload.end());
+    frames_[std::string(frame.stream_name)] = std::make_shared<const StoredFrame>(std::move(stored));
+    has_selected_frame_ |= time >= 0us;
+  }
+
+  // Returns whether the selection has a frame, and all are payloads.
+  bool finish_sequence(double duration_seconds) {
+    if (picture_count_ == 0 || to_seconds(get_picture_time() + period_ / 2) < duration_seconds) start_picture();
+    while (!pictures_.empty()) write_picture();
+    if (!has_selected_frame_) write_log_line("viewcast: the selected streams and times have no frame");
+    return failures_.check_streams() && has_selected_frame_;
+  }
+
+  [[nodiscard]] int64_t get_picture_count() const { return picture_count_; }
+
+ private:
+  [[nodiscard]] Duration get_picture_time() const { return picture_count_ * period_; }
+
+  void start_picture() {
+    std::erase_if(frames_,
+                  [this](const auto& entry) { return get_picture_time() - entry.second->time > kMaxFrameAge; });
+    ++picture_count_;
+    pictures_.push_back(std::async(std::launch::async, [this, frames = frames_] { return render_frames(frames); }));
+    if (pictures_.size() > std::min(std::thread::hardware_concurrency(), kMaxThreadCount)) write_picture();
+  }
+
+  void write_picture() {
+    encoder_.write_picture(pictures_.front().get());
+    pictures_.pop_front();
+  }
+
+  std::string render_frames(const FrameSet& frames) {
+    rgbd::PayloadDecoder decoder;
+    std::vector<CameraCloud> clouds;
+    for (const auto& frame : std::views::values(frames)) {
+      try {
+        decoder.set_stage(frame->stage, frame->stage_yaw_radians);
+        const viewcast_rgbd_point_cloud cloud =
+            decoder.decode_layers(std::vector<ByteSpan>(frame->layers.begin(), frame->layers.end()));
+        clouds.push_back({{cloud.positions, cloud.positions + (3 * cloud.point_count)},
+                          {cloud.colors, cloud.colors + (3 * cloud.point_count)},
+                          cloud.point_spacing_meters,
+                          Eigen::Vector3f(decoder.get_calibration().position.data())});
+      } catch (const InputError& error) {
+        const std::scoped_lock lock(failures_mutex_);
+        failures_.add_failure(frame->stream_name, error.what());
+      }
+    }
+    return renderer_.render_picture(clouds);
+  }
+
+  const PointRenderer& renderer_;
+  Duration period_;
+  VideoEncoder& encoder_;
+  FrameSet frames_;
+  int64_t picture_count_ = 0;
+  bool has_selected_frame_ = false;
+  std::mutex failures_mutex_;
+  DecodeFailures failures_;
+  std::deque<std::future<std::string>> pictures_;  // Last, since its destructor waits for the tasks.
+};
+
+// Removes the file when it goes out of scope.
+struct TemporaryFile {
+  ~TemporaryFile() {
+    std::error_code ignored_error;
+    std::filesystem::remove(path, ignored_error);
+  }
+
+  std::filesystem::path path;
+};
+
+}  // namespace
+
+bool write_video(ExportSource& source, const std::filesystem::path& path) {
+  const PointRenderer renderer = create_renderer(source);
+  const RecordingSummary& summary = source.get_summary();
+  if (summary.streams.empty()) throw InputError(fmt::format("{}: has no stream", source.get_options().file.string()));
+  TemporaryFile audio;
+  bool is_valid = true;
+  if (source.has_audio()) {
+    audio.path = fmt::format("{}.{}.wav", path.string(), getpid());
+    is_valid = write_audio(source, audio.path, {});
+  }
+  const auto [width, height] = source.get_options().picture_size;
+  const Duration period = summary.tick_period > 0us ? std::max(summary.tick_period, kMinPeriod) : kDefaultPeriod;
+  TemporaryFile unfinished_video{path};
+  VideoEncoder encoder({width, height, period}, audio.path, path);
+  PictureSequence sequence(renderer, period, encoder);
+  source.read_selection(kMaxFrameAge, [&](const RecordedFrame& item, Duration time, const SiteLayout& site) {
+    if (!item.track) sequence.add_frame(item, time, site);
+  });
+  is_valid &= sequence.finish_sequence(source.get_options().duration_seconds);
+  encoder.finish_file();
+  unfinished_video.path.clear();
+  write_log_line("wrote {} pictures {} sound to {}", sequence.get_picture_count(),
+                 audio.path.empty() ? "without" : "with", path.string());
+  return is_valid;
+}
+
+}  // namespace viewcast::recording

@@ -1,0 +1,47 @@
+// The two files of one part of a take:
+//
+//   DIRECTORY/on-air/TAKE/SITE-NUMBER.mcap
+//   DIRECTORY/off-air/TAKE/SITE-NUMBER.off-air.mcap
+//
+// A copy of on-air/ therefore holds nothing that was captured off the air. The second file exists only if it is needed.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "tools/recording/recording_sink.h"
+#include "tools/takes/part_report.h"
+
+namespace viewcast::takes {
+
+class PartFiles final : public recording::RecordingSink {
+ public:
+  // Takes the first part number that is free. `make_report` leaves out part_number, is_off_air and off_air_sources.
+  PartFiles(const std::filesystem::path& directory, std::function<PartReport()> make_report);
+
+  void write_frame(const recording::RecordedFrame& frame, bool is_private) override;
+  void write_layout(uint64_t time_ns, const SpaceLayout& layout) override;
+  // Ends each chunk with a report.
+  void flush_chunk() override;
+  void poll_tasks() override;
+  void finish_files();
+
+  [[nodiscard]] bool has_off_air_file() const { return off_air_.has_value(); }
+
+ private:
+  struct OffAirSource {
+    recording::SourceReport report{"", {}};
+    uint64_t item_count = 0;  // On and off the air. Consecutive off-air items form one gap.
+  };
+
+  std::function<PartReport()> make_report_;
+  int part_number_ = 0;
+  std::filesystem::path off_air_path_;
+  std::optional<recording::RecordingOutput> on_air_;
+  std::optional<recording::RecordingOutput> off_air_;
+  std::map<std::string, OffAirSource, std::less<>> sources_;
+  uint64_t time_ns_ = 0;  // Of the newest frame or message, or of the part's start.
+  std::string layout_text_;
+};
+
+}  // namespace viewcast::takes

@@ -1,0 +1,50 @@
+#include "tools/takes/take_clients.h"
+
+#include <fmt/format.h>
+
+#include "core/base/error.h"
+#include "platform/security/credential.h"
+#include "tools/stream_io/stream_commands.h"
+
+namespace viewcast::takes {
+
+std::string check_track_credential(const std::string& credential_path, std::string_view track_name) {
+  const Identity identity = Credential::load_file(credential_path).get_identity();
+  if (identity.role != Role::kTrack || identity.viewer_name != track_name) {
+    throw InputError(fmt::format("--credential {} is that of {}, expected track {}/{}", credential_path,
+                                 format_identity(identity), identity.site_name, track_name));
+  }
+  return identity.site_name;
+}
+
+TrackClient create_publisher(const TakeConnection& connection) {
+  return create_client<TrackClient>(
+      {connection.viewer.gateway_addresses, connection.track_credential_path},
+      viewcast_track_client_options{.format = "json", .bits_per_second = 16'000, .messages_per_second = 5});
+}
+
+TrackClient create_subscriber(const ConnectionOptions& viewer, std::span<const char* const> track_names) {
+  const Identity identity = Credential::load_file(viewer.credential_path).get_identity();
+  if (identity.role != Role::kViewer) {
+    throw InputError(fmt::format("--viewer-credential {} is that of {}, expected a viewer's", viewer.credential_path,
+                                 format_identity(identity)));
+  }
+  auto client = create_client<TrackClient>(viewer, viewcast_track_client_options{});
+  std::vector<std::string> patterns;
+  for (const char* name : track_names) patterns.push_back(fmt::format("*/{}", name));
+  client.set_reliable_subscriptions(patterns);
+  return client;
+}
+
+TakeMessage parse_take_message(const viewcast_track_message& message) {
+  return parse_take_message({static_cast<const uint8_t*>(message.payload), message.payload_size});
+}
+
+std::string describe_status(const PartStatus& status) {
+  std::string text = get_phase_name(status.phase);
+  if (!status.take_name.empty()) text += fmt::format(" {}", status.take_name);
+  if (!status.summary.empty()) text += fmt::format(": {}", status.summary);
+  return status.problem.empty() ? text : fmt::format("{}; {}", text, status.problem);
+}
+
+}  // namespace viewcast::takes

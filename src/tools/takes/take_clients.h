@@ -1,0 +1,25 @@
+// The track clients with which recorders and commands exchange the messages of take_cue.h.
+#pragma once
+
+#include <span>
+
+#include "tools/takes/take_commands.h"
+#include "tools/takes/take_cue.h"
+#include "viewcast/tracks.hpp"
+
+namespace viewcast::takes {
+
+// A recorder publishes its status at this interval, and at each change of its phase.
+inline constexpr Duration kRecorderStatusInterval = 1s;
+
+// These three throw InputError. Returns the credential's site.
+std::string check_track_credential(const std::string& credential_path, std::string_view track_name);
+TrackClient create_publisher(const TakeConnection& connection);
+// Subscribes reliably to the tracks of these names at every site.
+TrackClient create_subscriber(const ConnectionOptions& viewer, std::span<const char* const> track_names);
+
+TakeMessage parse_take_message(const viewcast_track_message& message);
+// Such as "recording 20270110-012033: 10 cameras and 1 track; gaps in nyc/3".
+std::string describe_status(const PartStatus& status);
+
+}  // namespace viewcast::takes

@@ -1,0 +1,77 @@
+// The messages that start and stop takes, as JSON.
+//
+// A cue states the whole state of the space: {"take": "NAME"} or {"take": null}. The latest cue wins. Each recorder
+// repeats the latest that it knows, with its age, in its status. A recorder that has missed a cue or has restarted
+// therefore follows the others, and no two clocks need to agree.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/base/bytes.h"
+#include "core/base/units.h"
+
+namespace viewcast::takes {
+
+inline constexpr const char* kStatusTrackName = "recorder";
+// The tracks of `viewcast take`, of the pages and of the OSC bridge. Other messages on them are ignored.
+inline constexpr std::array kCueTrackNames{"take", "page-take", "cues"};
+
+// The time in UTC as YYYYMMDD-HHMMSS, then `label` with hyphens for its spaces. Throws InputError.
+std::string make_take_name(std::string_view label);
+// An empty take_name stops the take.
+std::string format_take_cue(const std::optional<std::string>& take_name);
+
+struct TakeCue {
+  std::optional<std::string> take_name;  // Satisfies is_valid_name.
+  std::optional<Duration> age;           // Of a cue that a recorder repeats, at the message's capture time.
+};
+
+enum class PartPhase : uint8_t {
+  kIdle,     // The recorder has had no take.
+  kJoining,  // A camera has not delivered a frame yet, and kJoinTimeout has not passed.
+  kRecording,
+  kFinishing,  // The take has stopped, and the files are not synced yet.
+  kFinished,
+  kFailed,  // A file could not be written.
+};
+
+struct PartStatus {
+  PartPhase phase = PartPhase::kIdle;
+  std::string take_name;
+  std::string summary;                  // Such as "10 cameras and 2 tracks".
+  std::string problem;                  // Empty while nothing is missing.
+  std::vector<std::string> site_names;  // That have a camera or a track, and so need a recorder.
+};
+
+struct TakeMessage {
+  std::optional<TakeCue> cue;
+  std::optional<PartStatus> status;
+};
+
+const char* get_phase_name(PartPhase phase);
+// Shortens the texts and omits sites, so that the result fits a track's message.
+std::string format_take_message(const TakeMessage& message);
+// Both fields are empty for any other payload.
+TakeMessage parse_take_message(ByteSpan payload);
+
+// The latest cue that a recorder knows.
+class CueRegister {
+ public:
+  // The estimates of one cue's time differ by less than this among the recorders.
+  static constexpr Duration kMaxTimeError = 1s;
+
+  void merge_cue(TimePoint capture_time, const TakeCue& cue);
+  [[nodiscard]] std::optional<TakeCue> make_cue(TimePoint now) const;
+  [[nodiscard]] const std::optional<std::string>& get_take_name() const { return take_name_; }
+  // kDistantPast before the first cue.
+  [[nodiscard]] TimePoint get_cue_time() const { return cue_time_; }
+
+ private:
+  std::optional<std::string> take_name_;
+  TimePoint cue_time_ = kDistantPast;
+};
+
+}  // namespace viewcast::takes

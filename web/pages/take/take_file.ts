@@ -1,0 +1,206 @@
+// Reads a finished recording through its index, one second at a time. docs/recording.md has the format.
+// Times are in seconds from the first frame or message, as for `viewcast export --start-s`.
+import { McapIndexedReader, type McapTypes } from "@mcap/core";
+import type { SiteLayout } from "viewcast";
+import { getErrorMessage } from "../dom.js";
+
+export interface TakeGap {
+  kind: string;
+  startSeconds: number;
+  endSeconds: number;
+  text: string;
+}
+
+export interface TakeSummary {
+  durationSeconds: number;
+  periodSeconds: number;
+  streams: string[];
+  /** By track. */
+  audioFormats: Map<string, string>;
+  /** In order. Each has the sites of the earlier ones too. */
+  layouts: { timeSeconds: number; sites: SiteLayout[] }[];
+  /** Only a file of `viewcast take merge` has it. */
+  report?: { takeName: string; isComplete: boolean; gaps: TakeGap[]; notes: string[] };
+}
+
+/** A frame, or a message of an audio track, whose payload is layer 0. */
+export interface TakeItem {
+  source: string;
+  timeSeconds: number;
+  layers: Uint8Array<ArrayBuffer>[];
+}
+
+interface LayoutDocument {
+  sites: {
+    name: string;
+    stage: SiteLayout["stage"];
+    stage_yaw_radians?: number;
+    cameras: { index: number; position: SiteLayout["stage"]; orientation: [number, number, number, number] }[];
+  }[];
+}
+
+interface ReportDocument {
+  take: string;
+  is_complete: boolean;
+  gaps: { kind: string; start_us: number; end_us: number; text: string }[];
+  notes: string[];
+}
+
+const FRAME_ENCODINGS = ["viewcast.frame.v1", "viewcast.frame.v2"];
+const AUDIO_FORMATS = ["opus", "music"];
+// The key-frame flags, the epoch and the sequence number.
+const ITEM_HEADER_SIZE = 17;
+const MAX_READ_SIZE = 65 << 20;
+const MAX_CACHED_SEGMENT_COUNT = 6;
+const DEFAULT_PERIOD_US = 33_333;
+const MAGIC = "\x89MCAP0\r\n";
+
+async function openReader(file: File): Promise<McapIndexedReader> {
+  const read = async (offset: bigint, size: bigint) => {
+    if (size > MAX_READ_SIZE) throw new RangeError(`a record of ${size} bytes exceeds the limit of ${MAX_READ_SIZE}`);
+    return new Uint8Array(await file.slice(Number(offset), Number(offset + size)).arrayBuffer());
+  };
+  if (String.fromCharCode(...(await read(0n, BigInt(MAGIC.length)))) !== MAGIC)
+    throw new Error("It is not a recording: it does not start with the MCAP magic number.");
+  const remedy = `"viewcast take merge FILE --output NEW.mcap" writes a copy that opens.`;
+  const readable = { size: () => Promise.resolve(BigInt(file.size)), read };
+  const reader = await McapIndexedReader.Initialize({ readable }).catch((error: unknown) => {
+    console.warn(getErrorMessage(error));
+    throw new Error(`It is unfinished or damaged, and has no index. ${remedy}`);
+  });
+  if (reader.chunkIndexes.some(({ compression }) => compression !== "")) throw new Error(`It is compressed. ${remedy}`);
+  return reader;
+}
+
+function splitLayers(data: Uint8Array<ArrayBuffer>): Uint8Array<ArrayBuffer>[] {
+  const view = new DataView(data.buffer, data.byteOffset, data.length);
+  const layers = [];
+  for (let offset = 0; offset < data.length; offset += 4 + view.getUint32(offset, true))
+    layers.push(data.subarray(offset + 4, offset + 4 + view.getUint32(offset, true)));
+  return layers;
+}
+
+function convertSite({ name, stage, stage_yaw_radians = 0, cameras }: LayoutDocument["sites"][0]): SiteLayout {
+  return {
+    name,
+    stage,
+    stageYawRadians: stage_yaw_radians,
+    dancerPositions: [],
+    // The page draws no camera icons, which alone need the fields of view.
+    cameras: cameras.map(({ index, position, orientation }) => ({
+      stream: `${name}/${index}`,
+      position,
+      orientation,
+      horizontalFovRadians: 0,
+      verticalFovRadians: 0,
+    })),
+  };
+}
+
+export class TakeFile {
+  readonly #segments = new Map<number, Promise<TakeItem[]>>();
+  readonly #channels: McapTypes.Channel[];
+  #startTimeNs = 0n;
+
+  private constructor(private readonly reader: McapIndexedReader) {
+    this.#channels = [...reader.channelsById.values()].filter(({ messageEncoding }) =>
+      [...FRAME_ENCODINGS, "viewcast.track.v1"].includes(messageEncoding),
+    );
+  }
+
+  /** Rejects with a message for the user. */
+  static async open(file: File): Promise<{ take: TakeFile; summary: TakeSummary }> {
+    const take = new TakeFile(await openReader(file));
+    return { take, summary: await take.#summarize() };
+  }
+
+  /** The frames and audio messages from `index` to `index + 1` seconds, in order. Rejects for a damaged chunk. */
+  readSegment(index: number): Promise<TakeItem[]> {
+    const segment = this.#segments.get(index) ?? this.#loadSegment(index);
+    this.#segments.delete(index);
+    this.#segments.set(index, segment);
+    for (const oldIndex of [...this.#segments.keys()].slice(0, -MAX_CACHED_SEGMENT_COUNT))
+      this.#segments.delete(oldIndex);
+    return segment;
+  }
+
+  #toSeconds(timeNs: bigint): number {
+    return Number(timeNs - this.#startTimeNs) / 1e9;
+  }
+
+  #listAudioChannels(): McapTypes.Channel[] {
+    return this.#channels.filter(({ metadata }) => AUDIO_FORMATS.includes(metadata.get("format") ?? ""));
+  }
+
+  #listFrameChannels(): McapTypes.Channel[] {
+    return this.#channels.filter(({ messageEncoding }) => FRAME_ENCODINGS.includes(messageEncoding));
+  }
+
+  async #loadSegment(index: number): Promise<TakeItem[]> {
+    if (index < 0) return [];
+    const startTime = this.#startTimeNs + BigInt(index) * 1_000_000_000n;
+    const topics = [...this.#listFrameChannels(), ...this.#listAudioChannels()].map(({ topic }) => topic);
+    const items: TakeItem[] = [];
+    for await (const message of this.reader.readMessages({ topics, startTime, endTime: startTime + 999_999_999n })) {
+      const channel = this.reader.channelsById.get(message.channelId);
+      const data = (message.data as Uint8Array<ArrayBuffer>).subarray(ITEM_HEADER_SIZE);
+      items.push({
+        source: channel?.topic ?? "",
+        timeSeconds: this.#toSeconds(message.logTime),
+        layers: channel?.messageEncoding === "viewcast.frame.v2" ? splitLayers(data) : [data],
+      });
+    }
+    return items;
+  }
+
+  async #readDocuments<Document>(topic: string): Promise<{ timeSeconds: number; document: Document }[]> {
+    const documents = [];
+    for await (const { logTime, data } of this.reader.readMessages({ topics: [topic] })) {
+      const document = JSON.parse(new TextDecoder().decode(data)) as Document;
+      documents.push({ timeSeconds: this.#toSeconds(logTime), document });
+    }
+    return documents;
+  }
+
+  async #readEdgeTime(reverse: boolean): Promise<bigint> {
+    const topics = this.#channels.map(({ topic }) => topic);
+    for await (const { logTime } of this.reader.readMessages({ topics, reverse })) return logTime;
+    throw new Error("It has no frames and no messages.");
+  }
+
+  async #summarize(): Promise<TakeSummary> {
+    this.#startTimeNs = await this.#readEdgeTime(false);
+    const frameChannels = this.#listFrameChannels();
+    const streams = [...new Set(frameChannels.map(({ topic }) => topic))];
+    // A site that no layout names stands at the origin.
+    const sites = new Map<string, SiteLayout>();
+    for (const name of streams.map((stream) => stream.slice(0, stream.indexOf("/"))))
+      sites.set(name, convertSite({ name, stage: [0, 0, 0], cameras: [] }));
+    const layouts = (await this.#readDocuments<LayoutDocument>("viewcast.layout")).map(({ timeSeconds, document }) => {
+      for (const site of document.sites) if (sites.has(site.name)) sites.set(site.name, convertSite(site));
+      return { timeSeconds, sites: [...sites.values()] };
+    });
+    const report = (await this.#readDocuments<ReportDocument>("viewcast.take")).at(-1)?.document;
+    const toSeconds = (timeUs: number) => this.#toSeconds(BigInt(timeUs) * 1000n);
+    return {
+      durationSeconds: this.#toSeconds(await this.#readEdgeTime(true)),
+      periodSeconds: (Number(frameChannels[0]?.metadata.get("tick_period_us")) || DEFAULT_PERIOD_US) / 1e6,
+      streams,
+      audioFormats: new Map(
+        this.#listAudioChannels().map(({ topic, metadata }) => [topic, metadata.get("format") ?? ""]),
+      ),
+      layouts: layouts.length > 0 ? layouts : [{ timeSeconds: 0, sites: [...sites.values()] }],
+      report: report && {
+        takeName: report.take,
+        isComplete: report.is_complete,
+        gaps: report.gaps.map(({ kind, start_us, end_us, text }) => ({
+          kind,
+          startSeconds: toSeconds(start_us),
+          endSeconds: toSeconds(end_us),
+          text,
+        })),
+        notes: report.notes,
+      },
+    };
+  }
+}
