@@ -34,7 +34,7 @@ def make_scenario(deadline_ms: int, clock_error_ms: float | None, seed: int, los
 
 
 class EmulatedSpace(contextlib.ExitStack):
-    """Each site has the viewer `lobby` and the tracks `music` and `cues`. `page_url` is the viewer page of `lon`."""
+    """Each site has the viewer `lobby` and the tracks `music`, `cues` and `recorder`. `page_url` is at `lon`."""
 
     def __init__(
         self,
@@ -57,14 +57,15 @@ class EmulatedSpace(contextlib.ExitStack):
             self.callback(self._testbed.process.wait)
             self.callback(self._testbed.process.terminate)
             self.page_url = self._testbed.wait_for_log(r"Viewer: +(\S+)")[1]
-            self._testbed.wait_for_log("Starting")
+            # The first line of progress follows time 0. A gateway's exit before then would end the run.
+            self._testbed.wait_for_log(r"\d s of 3600")
         except BaseException:
             self.close()
             raise
 
     def _issue_credentials(self) -> None:
         viewers = [f"{site}/lobby" for site in SITE_NAMES]
-        tracks = [f"{site}/{name}" for site in SITE_NAMES for name in ("music", "cues")]
+        tracks = [f"{site}/{name}" for site in SITE_NAMES for name in ("music", "cues", "recorder")]
         issue = ["credential", "issue", "space"]
         for arguments in (["init", "space"], [*issue, "viewer", *viewers], [*issue, "track", *tracks]):
             subprocess.run([self.executable, *arguments], cwd=self.directory, check=True, stdout=subprocess.DEVNULL)

@@ -9,7 +9,8 @@ import { tmpdir } from "node:os";
 import { resolve } from "node:path";
 import { after, before, describe, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
-import { EXECUTABLE, launchBrowser, openPage, waitUntil } from "./harness.js";
+import { EXECUTABLE, IS_FIREFOX, launchBrowser, openPage, runViewcast, waitUntil } from "./harness.js";
+import { installMusicObserver, measureFrameAgeMs, measureMusicDelayMs, writePiece } from "./music_observer.js";
 
 /** Returns three free TCP ports, and then three free UDP ports. */
 async function findFreePorts(): Promise<number[]> {
@@ -50,6 +51,7 @@ function formatSpaceFile(ports: number[]): string {
     uplink_mbps = 1000
     downlink_mbps = 1000
     starts_off_air = false
+    tracks = ["music"]
     http = { listen = "127.0.0.1:${ports[2]}" }
     cameras = [{ index = 0, position = [0, 1.2, 2.5], orientation = [0, 0, 0, 1] }]
     ${formatEdgeSite(0)} ${formatEdgeSite(1)}`;
@@ -61,6 +63,7 @@ void describe("a public show", () => {
   const edges: ChildProcess[] = [];
   /** Of the two edges, and then of the gateway. */
   let urls: string[];
+  let gatewayAddress: string;
   let browser: Browser;
 
   const runCommand = (program: string, command: string) =>
@@ -124,7 +127,8 @@ void describe("a public show", () => {
     const text = readFileSync(`${directory}/${gatewayFile}`, "utf8");
     writeFileSync(`${directory}/${gatewayFile}`, text.replace("/var/lib/viewcast/", ""));
     startProcess(`gateway ${gatewayFile}`);
-    const connection = `--gateway 127.0.0.1:${ports[5]} --credential bundles/clients/home/camera-0/credential.pem`;
+    gatewayAddress = `127.0.0.1:${ports[5]}`;
+    const connection = `--gateway ${gatewayAddress} --credential bundles/clients/home/camera-0/credential.pem`;
     startProcess(`camera --figure --image-height 90 --layout ${gatewayFile} ${connection}`);
     await startEdge(0);
     browser = await launchBrowser();
@@ -144,6 +148,33 @@ void describe("a public show", () => {
     assert.equal(await readBrowserMetric(0, "sent_frames_total"), 0);
     assert.equal((await fetch(`${urls[0]}/metrics`)).status, 401);
     await page.close();
+  });
+
+  // Playwright cannot evaluate in the workers of this Firefox.
+  void test("a spectator hears the music as late as she sees the picture", { skip: IS_FIREFOX }, async (context) => {
+    writePiece(`${directory}/duet.wav`);
+    // The player's UDP port has the number of the gateway's TCP port.
+    const address = new URL(urls[2] ?? "").host;
+    const credential = "bundles/clients/home/track-music/credential.pem";
+    const player = startProcess(
+      `music serve duet.wav --gateway ${gatewayAddress} --credential ${credential} --listen ${address}`,
+    );
+    await waitUntil("the music starts", async () =>
+      (await runViewcast("music", "play", "--player", address)).includes("playing"),
+    );
+    const page = await openPage(browser);
+    await installMusicObserver(page);
+    await page.goto(createTicket()[1] ?? "");
+    await page.getByRole("button", { name: "Sound" }).click();
+    const musicDelayMs = await measureMusicDelayMs(page);
+    const frameAgeMs = await measureFrameAgeMs(page, "home");
+    context.diagnostic(
+      `the music is ${musicDelayMs.toFixed(0)} ms late, and frames go to the decoder after ${frameAgeMs.toFixed(0)} ms`,
+    );
+    assert.ok(Math.abs(musicDelayMs - 2100) < 30, `${musicDelayMs} ms`);
+    assert.ok(Math.abs(frameAgeMs - 2100) < 500, `${frameAgeMs} ms`);
+    await page.close();
+    player.kill("SIGKILL");
   });
 
   void test("a spectator watches, moves when the edge drains or is killed, and loses a revoked ticket", async () => {

@@ -10,12 +10,11 @@
 
 namespace viewcast::music {
 
-MusicPlayer::MusicPlayer(std::vector<std::filesystem::path> paths) : paths_(std::move(paths)) {
-  const std::vector<std::filesystem::path> pieces = list_pieces(paths_);
-  piece_count_ = pieces.size();
-  if (piece_count_ != 1) return;
-  playhead_.set_piece(load_piece(pieces[0]), std::nullopt);
-  piece_number_ = 1;
+MusicPlayer::MusicPlayer(std::vector<std::filesystem::path> paths)
+    : paths_(std::move(paths)), pieces_(list_pieces(paths_)) {
+  if (pieces_.size() != 1) return;
+  piece_path_ = pieces_[0];
+  playhead_.set_piece(load_piece(piece_path_), std::nullopt);
 }
 
 void MusicPlayer::add_request(Request request) {
@@ -91,7 +90,7 @@ bool MusicPlayer::apply_request(const Request& request, Duration space_time) {
       playhead_.set_position(command.position_s);
       break;
     case Action::kTempo:
-      if (piece_number_ == 0) throw InputError("no piece is loaded");
+      if (piece_path_.empty()) throw InputError("no piece is loaded");
       playhead_.set_tempo(tempos_[playhead_.get_piece_name()] = command.tempo);
       break;
     case Action::kCancel:
@@ -107,30 +106,34 @@ bool MusicPlayer::apply_request(const Request& request, Duration space_time) {
 
 bool MusicPlayer::poll_load(const std::string& selector) {
   if (!loading_piece_.valid()) {
-    const std::vector<std::filesystem::path> pieces = list_pieces(paths_);
-    piece_count_ = pieces.size();
-    loading_piece_number_ = find_piece(pieces, selector) + 1;
-    loading_piece_ = std::async(std::launch::async, load_piece, pieces[loading_piece_number_ - 1]);
+    pieces_ = list_pieces(paths_);
+    loading_path_ = pieces_[find_piece(pieces_, selector)];
+    loading_piece_ = std::async(std::launch::async, load_piece, loading_path_);
   }
   if (loading_piece_.wait_for(0s) != std::future_status::ready) return false;
   Piece piece = loading_piece_.get();
   const auto tempo = tempos_.find(piece.name);
   playhead_.set_piece(std::move(piece), tempo != tempos_.end() ? std::optional(tempo->second) : std::nullopt);
-  piece_number_ = loading_piece_number_;
+  piece_path_ = loading_path_;
   return true;
 }
 
-nlohmann::json MusicPlayer::get_status() const {
+nlohmann::json MusicPlayer::get_status(size_t status_index) const {
+  const auto piece = std::ranges::find(pieces_, piece_path_);
   const auto round_seconds = [](double seconds) { return std::round(seconds * 1e4) / 1e4; };
   nlohmann::json status{{"revision", revision_},
                         {"state", get_state_name(playhead_.get_state())},
                         {"piece", playhead_.get_piece_name()},
-                        {"piece_number", piece_number_},
-                        {"piece_count", piece_count_},
+                        {"piece_number", piece != pieces_.end() ? piece - pieces_.begin() + 1 : 0},
+                        {"piece_count", pieces_.size()},
                         {"position_s", round_seconds(playhead_.get_position_s())},
                         {"duration_s", round_seconds(playhead_.get_duration_s())},
                         {"error", error_},
                         {"error_count", error_count_}};
+  if (!pieces_.empty()) {
+    const size_t index = status_index % pieces_.size();
+    status["listed_piece"] = {{"number", index + 1}, {"name", pieces_[index].filename().string()}};
+  }
   if (const auto& tempo = playhead_.get_tempo()) {
     status["beats_per_minute"] = tempo->beats_per_minute;
     status["beats_per_bar"] = tempo->beats_per_bar;
@@ -141,7 +144,7 @@ nlohmann::json MusicPlayer::get_status() const {
 
 std::string MusicPlayer::describe_state() const {
   std::string text = "no piece is loaded";
-  if (piece_number_ != 0) {
+  if (!piece_path_.empty()) {
     std::string state = get_state_name(playhead_.get_state());
     std::ranges::replace(state, '_', ' ');
     text = fmt::format("{}: {} at {} of {}", osc::format_untrusted_text(playhead_.get_piece_name()), state,
@@ -156,14 +159,15 @@ std::string MusicPlayer::describe_state() const {
   return text;
 }
 
-std::string MusicPlayer::describe_pieces() const {
+std::string MusicPlayer::describe_pieces() {
   // The text must fit a datagram.
   constexpr size_t kMaxListedCount = 400;
-  const std::vector<std::filesystem::path> pieces = list_pieces(paths_);
+  pieces_ = list_pieces(paths_);
   std::string text;
-  for (size_t index = 0; index < std::min(pieces.size(), kMaxListedCount); ++index)
-    text += fmt::format("\n{:4} {}", index + 1, osc::format_untrusted_text(pieces[index].filename().string()));
-  return pieces.size() > kMaxListedCount ? fmt::format("{}\nand {} more", text, pieces.size() - kMaxListedCount) : text;
+  for (size_t index = 0; index < std::min(pieces_.size(), kMaxListedCount); ++index)
+    text += fmt::format("\n{:4} {}", index + 1, osc::format_untrusted_text(pieces_[index].filename().string()));
+  return pieces_.size() > kMaxListedCount ? fmt::format("{}\nand {} more", text, pieces_.size() - kMaxListedCount)
+                                          : text;
 }
 
 }  // namespace viewcast::music

@@ -39,11 +39,12 @@ class MusicPlayer {
 
   // Rises with each change of the status, other than that of the position while it plays.
   [[nodiscard]] uint64_t get_revision() const { return revision_; }
-  // The object that docs/music.md describes, for the next sample.
-  [[nodiscard]] nlohmann::json get_status() const;
+  // The object that docs/music.md describes, for the next sample. It lists one piece, so that it stays small, and
+  // successive values of status_index list them all.
+  [[nodiscard]] nlohmann::json get_status(size_t status_index = 0) const;
   // For a person. The second has a line for each piece. It throws InputError.
   [[nodiscard]] std::string describe_state() const;
-  [[nodiscard]] std::string describe_pieces() const;
+  [[nodiscard]] std::string describe_pieces();
 
  private:
   void apply_requests(Duration space_time);
@@ -53,14 +54,14 @@ class MusicPlayer {
 
   std::vector<std::filesystem::path> paths_;
   Playhead playhead_;
-  std::map<std::string, Tempo> tempos_;  // By the piece's name.
-  size_t piece_count_ = 0;
-  size_t piece_number_ = 0;  // From 1. It is 0 without a piece.
+  std::map<std::string, Tempo> tempos_;        // By the piece's name.
+  std::vector<std::filesystem::path> pieces_;  // As of the last load or describe_pieces.
+  std::filesystem::path piece_path_;           // Empty without a piece.
   std::multimap<Duration, Request> scheduled_requests_;
   std::deque<Request> due_requests_;
   // These two are of the first due request.
   std::future<Piece> loading_piece_;
-  size_t loading_piece_number_ = 0;
+  std::filesystem::path loading_path_;
   uint64_t revision_ = 0;
   std::string error_;  // Of the last command.
   uint64_t error_count_ = 0;

@@ -17,6 +17,7 @@
 namespace viewcast::music {
 namespace {
 
+constexpr std::string_view kPageTrackSuffix = "/page-music";
 constexpr Duration kBlockDuration = 20ms;
 constexpr Duration kStatusPeriod = 200ms;
 constexpr uint32_t kStatusBitsPerSecond = 32'000;
@@ -46,7 +47,7 @@ class MusicServer {
     ConnectionOptions connection = options.connection;
     connection.credential_path = options.viewer_credential_path;
     subscriber_.emplace(create_client<TrackClient>(connection, viewcast_track_client_options{}));
-    set_reliable_subscriptions(*subscriber_, {"*/cues", "*/page-music"});
+    set_reliable_subscriptions(*subscriber_, {"*/cues", fmt::format("*{}", kPageTrackSuffix)});
   }
 
   [[noreturn]] void serve() {
@@ -62,6 +63,7 @@ class MusicServer {
       const int64_t expired_count = std::max<int64_t>(0, (read_api_clock() - capture_time - deadline) / kBlockDuration);
       player_.skip_samples(audio::to_sample_count(expired_count * kBlockDuration));
       capture_time += expired_count * kBlockDuration;
+      if (expired_count > 0) next_status_.clear();
       space_offset_ = space_clock_.read_offset(publisher_);
       receive_commands();
       publish_block(capture_time);
@@ -95,11 +97,12 @@ class MusicServer {
   }
 
   void receive_cue(const viewcast_track_message& cue) {
+    if (cue.gap != VIEWCAST_TRACK_GAP_NONE) return report_gap(cue);
     std::vector<osc::Message> messages;
     try {
       messages = osc::split_packet(get_payload(cue));
     } catch (const InputError&) {
-      return;  // A gap, or a cue for another program.
+      return;  // A cue for another program.
     }
     const Duration age = read_api_clock() - Duration(cue.capture_time_us);
     for (const osc::Message& message : messages) {
@@ -115,6 +118,13 @@ class MusicServer {
         report_result(cue.track, std::nullopt, error.what());
       }
     }
+  }
+
+  // A bridge's missing cues may all have been for other programs, so only a page's show in the status.
+  void report_gap(const viewcast_track_message& gap) {
+    const std::string error = describe_gap(gap);
+    if (std::string_view(gap.track).ends_with(kPageTrackSuffix)) player_.record_error(error);
+    report_result(gap.track, std::nullopt, error);
   }
 
   // `sender` gets one answer: at once for a command with a time, and otherwise when the command has applied.
@@ -144,11 +154,16 @@ class MusicServer {
       write_log_line("warning: cannot answer {}: {}", format_socket_address(sender), error.message());
   }
 
-  // The decoded samples trail the encoder's input by its lookahead, so the input is rendered for that much later.
+  // The decoded samples trail the encoder's input by its lookahead. So the input is rendered for that much later, and
+  // its last samples are the first of the next message, whose status is read before them.
   void publish_block(Duration capture_time) {
-    const std::string status = poll_status(capture_time);
-    const std::vector<int16_t> samples = player_.render_block(
-        capture_time + lead_ + encoder_.get_lookahead() + space_offset_, audio::to_sample_count(kBlockDuration));
+    const Duration lookahead = encoder_.get_lookahead();
+    const Duration play_time = capture_time + lead_ + space_offset_;
+    std::vector<int16_t> samples =
+        player_.render_block(play_time + lookahead, audio::to_sample_count(kBlockDuration - lookahead));
+    const std::string status = std::exchange(next_status_, poll_status(capture_time + kBlockDuration));
+    std::ranges::copy(player_.render_block(play_time + kBlockDuration, audio::to_sample_count(lookahead)),
+                      std::back_inserter(samples));
     const ByteVector message =
         audio::encode_music_message({.lead = lead_, .status = status, .packet = encoder_.encode_samples(samples)});
     const std::string refusal = publish_or_drop_message(publisher_, message, capture_time.count())
@@ -163,11 +178,8 @@ class MusicServer {
     const bool is_changed = player_.get_revision() != sent_revision_;
     if (capture_time < (is_changed ? status_rate_time_ : std::max(status_rate_time_, status_time_ + kStatusPeriod)))
       return {};
-    nlohmann::json status = player_.get_status();
-    if (status["state"] != get_state_name(PlayState::kPaused))
-      status["position_s"] =
-          std::round((status["position_s"].get<double>() - to_seconds(encoder_.get_lookahead())) * 1e4) / 1e4;
-    std::string text = status.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+    std::string text =
+        player_.get_status(status_count_++).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
     sent_revision_ = player_.get_revision();
     status_time_ = capture_time;
     status_rate_time_ = std::max(status_rate_time_, capture_time - kStatusPeriod) +
@@ -185,6 +197,8 @@ class MusicServer {
   osc::SpaceClockOffset space_clock_;
   Duration space_offset_{};
   Duration lead_{};
+  std::string next_status_;
+  size_t status_count_ = 0;
   uint64_t sent_revision_ = 0;
   Duration status_time_ = kDistantPast.time_since_epoch();       // Of the last status.
   Duration status_rate_time_ = kDistantPast.time_since_epoch();  // From which the rate allows another.

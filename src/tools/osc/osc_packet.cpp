@@ -38,10 +38,8 @@ std::optional<Duration> read_time_tag(ByteSpan bytes) {
   return (static_cast<uint32_t>(seconds - kSecondsFrom1900To1970) * 1s) + from_seconds(fraction / kFractionsPerSecond);
 }
 
-// liblo reads past the end of a blob whose size is missing or near 2^32, so it gets a copy with a margin of zeros.
 MessageHandle deserialize_message(ByteSpan bytes, int& error) {
-  ByteVector copy(bytes.size() + kWordSize);
-  std::ranges::copy(bytes, copy.begin());
+  ByteVector copy(bytes.begin(), bytes.end());
   return {lo_message_deserialise(copy.data(), bytes.size(), &error), lo_message_free};
 }
 

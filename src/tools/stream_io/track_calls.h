@@ -32,6 +32,12 @@ inline ByteSpan get_payload(const viewcast_track_message& message) {
   return {static_cast<const uint8_t*>(message.payload), message.payload_size};
 }
 
+inline std::string describe_gap(const viewcast_track_message& gap) {
+  return std::to_string(gap.gap_message_count) + (gap.gap == VIEWCAST_TRACK_GAP_LOST
+                                                      ? " cues were lost"
+                                                      : " cues were withheld, because their site was off the air");
+}
+
 // Returns false for VIEWCAST_ERROR_LIMIT, whose message viewcast_get_last_error has.
 inline bool publish_or_drop_message(TrackClient& client, ByteSpan payload, int64_t capture_time_us,
                                     int64_t capture_time_error_us = 0) {

@@ -122,7 +122,7 @@ TEST_F(MusicPlayerTest, ARefusedCommandKeepsThePieceItsTempoAndItsPosition) {
   send_command(player, "seek", {4.0});
   wait_for_results(player, 7);
   EXPECT_THAT(results_, ElementsAre("no piece is loaded", "", "", "", HasSubstr("cannot load \"notes.mp3\""),
-                                    HasSubstr("none of the player's 2 pieces"), HasSubstr("the piece's end, 0:04.0")));
+                                    HasSubstr("the player has 2"), HasSubstr("the piece's end, 0:04.0")));
   EXPECT_EQ(player.describe_state(), "Pas de deux é.WAV: paused at 0:01.5 of 0:04.0, 90 beats a minute, 4 a bar");
   send_command(player, "load", {1.0});
   wait_for_results(player, 8);

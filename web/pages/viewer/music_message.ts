@@ -1,10 +1,12 @@
 // A message of a track of the format "music". docs/music.md describes it.
 
 export interface MusicStatus {
+  revision: number;
   state: "paused" | "counting_in" | "playing";
   piece: string;
   piece_number: number;
   piece_count: number;
+  listed_piece?: { number: number; name: string };
   position_s: number;
   duration_s: number;
   error: string;

@@ -4,7 +4,7 @@
 // then early by up to one buffer, in a sawtooth. So the clock follows the upper envelope of the recent readings.
 
 const MAX_READING_COUNT = 60;
-const MIN_READING_COUNT = 10;
+const MIN_READING_COUNT = 25;
 // Drops single late readings.
 const ENVELOPE_QUANTILE = 0.95;
 

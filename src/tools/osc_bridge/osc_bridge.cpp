@@ -1,0 +1,206 @@
+#include "tools/osc_bridge/osc_bridge.h"
+
+#include <poll.h>
+#include <strings.h>
+#include <sys/signalfd.h>
+
+#include <array>
+
+#include "platform/files/signal_block.h"
+#include "platform/runtime/address_text.h"
+#include "platform/security/credential.h"
+#include "tools/audio/music_message.h"
+#include "tools/osc/osc_socket.h"
+#include "tools/osc/space_time.h"
+#include "tools/osc_bridge/cue_input.h"
+#include "tools/osc_bridge/cue_output.h"
+#include "tools/stream_io/connection_log.h"
+#include "tools/stream_io/stream_commands.h"
+#include "tools/stream_io/track_calls.h"
+
+namespace viewcast::osc {
+namespace {
+
+constexpr const char* kTrackName = "cues";
+// The gateways get the last cues within this time, also during a takeover.
+constexpr Duration kExitDelay = 1s;
+// Bounds the delay of a cue that is due during a flood.
+constexpr int kMaxPacketsPerTurn = 100;
+
+FileDescriptor open_signal_descriptor() {
+  block_signals({SIGTERM, SIGINT});
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : {SIGTERM, SIGINT}) sigaddset(&signals, signal_number);
+  return FileDescriptor(check_system_call(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "signalfd"));
+}
+
+std::string read_track_name(const std::string& credential_path) {
+  const Identity identity = Credential::load_file(credential_path).get_identity();
+  if (identity.role != Role::kTrack || strcasecmp(identity.viewer_name.c_str(), kTrackName) != 0)
+    throw InputError(
+        fmt::format("--credential {} is not that of the track {}/{}", credential_path, identity.site_name, kTrackName));
+  return fmt::format("{}/{}", identity.site_name, kTrackName);
+}
+
+class Bridge {
+ public:
+  explicit Bridge(const BridgeOptions& options)
+      : options_(options), input_(options.delay_ms * 1ms), output_(std::bind_front(&Bridge::send_message, this)) {
+    if (!options.connection.credential_path.empty()) open_input();
+    for (const std::string& text : options.destinations) {
+      const SocketAddress address = resolve_osc_address(text);
+      if (socket_ && address == socket_->get_local_address())
+        throw InputError(fmt::format("--send-to {} is the bridge's own address", text));
+      destinations_.push_back({.address = address, .socket = Socket(get_wildcard_address(address))});
+    }
+    if (!options.viewer_credential_path.empty()) open_output();
+  }
+
+  void run() {
+    for (Duration end_time = Duration::max(); read_api_clock() < end_time;) {
+      wait_for_events(std::min(run_turn(), end_time));
+      signalfd_siginfo signal{};
+      if (read(signal_descriptor_.get(), &signal, sizeof(signal)) > 0)
+        end_time = std::min(end_time, read_api_clock() + kExitDelay);
+    }
+    const size_t count =
+        input_.count_queued_cues() + input_.count_scheduled_takes() + output_.count_scheduled_messages();
+    if (count > 0) throw std::runtime_error(fmt::format("{} waiting cues were dropped at the exit", count));
+  }
+
+ private:
+  struct Destination {
+    SocketAddress address;
+    Socket socket;
+    std::error_code error;  // Of the last message.
+  };
+  struct Client {
+    TrackClient client;
+    ConnectionLog log;
+  };
+
+  static SocketAddress get_wildcard_address(const SocketAddress& address) {
+    return address.is_ipv4() ? SocketAddress::from_ipv4(0, 0) : SocketAddress{};
+  }
+
+  void open_input() {
+    own_track_ = read_track_name(options_.connection.credential_path);
+    socket_.emplace(resolve_osc_address(options_.listen_address));
+    const viewcast_track_client_options track{
+        .format = "osc",
+        .bits_per_second = static_cast<uint32_t>(options_.kilobits_per_second * 1000),
+        .messages_per_second = static_cast<uint32_t>(options_.messages_per_second)};
+    publisher_.emplace(
+        Client{create_client<TrackClient>(options_.connection, track), ConnectionLog(options_.connection)});
+    write_log_line("the OSC bridge listens on {}, and publishes {}",
+                   format_socket_address(socket_->get_local_address()), own_track_);
+  }
+
+  void open_output() {
+    const ConnectionOptions connection{options_.connection.gateway_addresses, options_.viewer_credential_path};
+    subscriber_.emplace(
+        Client{create_client<TrackClient>(connection, viewcast_track_client_options{}), ConnectionLog(connection)});
+    set_subscriptions(subscriber_->client, {"*/music"});
+    set_reliable_subscriptions(subscriber_->client, {fmt::format("*/{}", kTrackName)});
+    write_log_line("the OSC bridge sends the cues of the space to {}", fmt::join(options_.destinations, ", "));
+  }
+
+  // Returns the time of the next turn.
+  Duration run_turn() {
+    space_offset_ = space_clock_.read_offset((subscriber_ ? subscriber_ : publisher_).value().client);
+    Duration next_time = read_api_clock() + kStatusInterval;
+    if (publisher_ && socket_) {
+      receive_packets(*socket_);
+      next_time = std::min(next_time, publish_cues(publisher_->client));
+      publisher_->log.record_state(publisher_->client);
+    }
+    if (subscriber_) {
+      receive_cues(subscriber_->client);
+      const Duration due_time = output_.send_due_messages(read_api_clock() + space_offset_);
+      next_time = std::min(next_time + space_offset_, due_time) - space_offset_;
+      subscriber_->log.record_state(subscriber_->client);
+    }
+    return next_time;
+  }
+
+  void wait_for_events(Duration end_time) {
+    std::array<pollfd, 3> descriptors{{{signal_descriptor_.get(), POLLIN},
+                                       {socket_ ? socket_->get_descriptor() : -1, POLLIN},
+                                       {subscriber_ ? subscriber_->client.get_file_descriptor() : -1, POLLIN}}};
+    const Duration duration = std::max(0us, end_time - read_api_clock());
+    const timespec timeout{.tv_sec = duration / 1s, .tv_nsec = (duration % 1s) / 1ns};
+    check_system_call(TEMP_FAILURE_RETRY(ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr)), "ppoll");
+  }
+
+  void receive_packets(Socket& socket) {
+    for (int count = 0; count < kMaxPacketsPerTurn; ++count) {
+      const std::optional<Datagram> datagram = socket.poll_datagram();
+      if (!datagram) return;
+      try {
+        input_.add_packet(read_api_clock(), space_offset_, datagram->bytes);
+      } catch (const InputError& error) {
+        report_error(fmt::format("from {}: {}", format_socket_address(datagram->source), error.what()));
+      }
+    }
+  }
+
+  Duration publish_cues(TrackClient& client) {
+    const Duration now = read_api_clock();
+    return input_.publish_cues(now, space_offset_, [&](ByteSpan payload, Duration capture_time) {
+      return publish_or_drop_message(client, payload, capture_time.count());
+    });
+  }
+
+  void receive_cues(TrackClient& client) {
+    while (const viewcast_track_message* message = client.poll_message()) {
+      const Duration now = read_api_clock() + space_offset_;
+      try {
+        if (std::string_view(message->format) == audio::kMusicFormat) {
+          output_.add_music_message(now, Duration(message->capture_time_us) + space_offset_, get_payload(*message));
+        } else if (strcasecmp(std::strchr(message->track, '/') + 1, kTrackName) == 0 &&
+                   (options_.echoes_own_cues || strcasecmp(message->track, own_track_.c_str()) != 0)) {
+          output_.add_cue(now, *message);
+        }
+      } catch (const InputError& error) {
+        report_error(fmt::format("from {}: {}", message->track, error.what()));
+      }
+    }
+  }
+
+  void report_error(const std::string& text) {
+    write_log_line("error: {}", text);
+    send_message(encode_message(kErrorAddress, {text}));
+  }
+
+  void send_message(ByteSpan message) {
+    for (auto& [address, socket, last_error] : destinations_) {
+      const std::error_code error = socket.send_datagram(message, address);
+      if (std::exchange(last_error, error) != error && error)
+        write_log_line("error: cannot send to {}: {}", format_socket_address(address), error.message());
+    }
+  }
+
+  BridgeOptions options_;
+  FileDescriptor signal_descriptor_ = open_signal_descriptor();
+  CueInput input_;
+  CueOutput output_;
+  std::string own_track_;
+  std::optional<Socket> socket_;
+  std::vector<Destination> destinations_;
+  std::optional<Client> publisher_;
+  std::optional<Client> subscriber_;
+  SpaceClockOffset space_clock_;
+  Duration space_offset_{};
+};
+
+}  // namespace
+
+void run_bridge(const BridgeOptions& options) {
+  if (options.connection.credential_path.empty() && options.viewer_credential_path.empty())
+    throw InputError(
+        "give --credential to publish cues, or --viewer-credential and --send-to to receive them, or all three");
+  Bridge(options).run();
+}
+
+}  // namespace viewcast::osc
