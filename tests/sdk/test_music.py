@@ -90,6 +90,8 @@ class FileTest(SiteTestCase):
         for index, (name, sample_rate) in enumerate(pieces):
             write_tone(directory / name, 300 + 100 * index, sample_rate, TIMEOUT_S if index == 4 else 20)
         write_tone(directory / "phone.m4a", 1000, 44_100, 1)
+        # A variable rate without a Xing header. Its first frames are larger than the silent rest.
+        write_tone(directory / "old.mp3", 1000, 44_100, 2, "-af", "apad=pad_dur=18", "-q:a", "0", "-write_xing", "0")
         (directory / "empty.wav").touch()
         run_command = start_player(self.start_player, directory)
         path = self.site.directory / "heard"
@@ -101,6 +103,8 @@ class FileTest(SiteTestCase):
             self.assertRegex(run_command("load", name)[1], rf"^{name}: paused at 0:00.0 of (0:20|1:30).[01]$")
             self.assertEqual(run_command("play")[0], 0)
             wait_for_tone(path, 300 + 100 * index, receiver)
+        self.assertRegex(run_command("load", "old")[1], r"of 0:20.[01]$")
+        self.assertEqual([run_command(*command)[0] for command in (["load", "e"], ["play"])], [0, 0])
         for name in ("phone", "empty"):
             exit_code, text = run_command("load", name)
             self.assertEqual(exit_code, 2)

@@ -1,6 +1,7 @@
 #include "tools/music/piece_file.h"
 
 #include <fmt/core.h>
+#include <mpg123.h>
 #include <sndfile.h>
 #include <soxr.h>
 #include <strings.h>
@@ -8,6 +9,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <functional>
 #include <memory>
 
 #include "core/base/error.h"
@@ -22,7 +24,7 @@ namespace fs = std::filesystem;
 constexpr size_t kBlockSampleCount = 16'384;
 constexpr int kMinSampleRate = 4000;
 constexpr int kMaxSampleRate = 768'000;
-// The length of an MP3 file without an index is an estimate, and other formats state theirs exactly.
+// Of the length that a file states.
 constexpr Duration kMaxMissingDuration = 1s;
 // The last four are listed so that loading one explains how to convert it.
 constexpr std::array kAudioExtensions{".wav",  ".flac", ".mp3", ".ogg",  ".oga", ".opus", ".aif", ".aiff",
@@ -79,7 +81,11 @@ void check_format(const SF_INFO& info) {
         fmt::format("its rate is {} Hz; expected {} to {}", info.samplerate, kMinSampleRate, kMaxSampleRate));
 }
 
-std::vector<int16_t> decode_samples(SNDFILE* file, const SF_INFO& info) {
+// Fills the start of a block, and returns the number of samples per channel, which is 0 at the end. Sets `error`
+// instead if the file is damaged.
+using ReadBlock = std::function<sf_count_t(std::span<float> block, const char*& error)>;
+
+std::vector<int16_t> decode_samples(const SF_INFO& info, const ReadBlock& read_block) {
   const auto get_seconds = [&](sf_count_t count) { return static_cast<double>(count) / info.samplerate; };
   const auto check_length = [&](sf_count_t count) {
     if (get_seconds(count) > to_seconds(kMaxPieceDuration))
@@ -94,10 +100,11 @@ std::vector<int16_t> decode_samples(SNDFILE* file, const SF_INFO& info) {
   std::vector<float> stereo_block;
   sf_count_t total_count = 0;
   for (sf_count_t count = 1; count > 0;) {
-    count = sf_readf_float(file, block.data(), kBlockSampleCount);
+    const char* error = nullptr;
+    count = read_block(block, error);
     check_length(total_count += count);
-    if (sf_error(file) != SF_ERR_NO_ERROR)
-      throw InputError(fmt::format("it is damaged at {:.1f} s ({})", get_seconds(total_count), sf_strerror(file)));
+    if (error != nullptr)
+      throw InputError(fmt::format("it is damaged at {:.1f} s ({})", get_seconds(total_count), error));
     stereo_block.resize(count * kChannelCount);
     for (size_t index = 0; index < stereo_block.size(); ++index) {
       const float sample = block[info.channels == 1 ? index / kChannelCount : index];
@@ -105,13 +112,38 @@ std::vector<int16_t> decode_samples(SNDFILE* file, const SF_INFO& info) {
     }
     resampler.append_samples(stereo_block, samples);
   }
-  const bool is_length_exact = (info.format & SF_FORMAT_TYPEMASK) != SF_FORMAT_MPEG;
-  if (is_length_exact && get_seconds(stated_count - total_count) > to_seconds(kMaxMissingDuration)) {
+  if (get_seconds(stated_count - total_count) > to_seconds(kMaxMissingDuration)) {
     throw InputError(fmt::format("it is damaged: it ends after {:.1f} of {:.1f} s", get_seconds(total_count),
                                  get_seconds(stated_count)));
   }
   if (samples.empty()) throw InputError("it has no samples");
   return samples;
+}
+
+std::vector<int16_t> decode_file(SNDFILE* file, const SF_INFO& info) {
+  return decode_samples(info, [&](std::span<float> block, const char*& error) {
+    const sf_count_t count = sf_readf_float(file, block.data(), kBlockSampleCount);
+    if (sf_error(file) != SF_ERR_NO_ERROR) error = sf_strerror(file);
+    return count;
+  });
+}
+
+// libsndfile stops at the estimated length, which cuts off most of a file with a variable rate and no Xing header.
+std::vector<int16_t> decode_mp3_file(const fs::path& path, SF_INFO info) {
+  const std::unique_ptr<mpg123_handle, decltype(&mpg123_delete)> decoder(mpg123_new(nullptr, nullptr), mpg123_delete);
+  mpg123_param(decoder.get(), MPG123_ADD_FLAGS, MPG123_QUIET, 0);
+  mpg123_format_none(decoder.get());
+  mpg123_format(decoder.get(), info.samplerate, info.channels, MPG123_ENC_FLOAT_32);
+  if (mpg123_open(decoder.get(), path.c_str()) != MPG123_OK || mpg123_scan(decoder.get()) != MPG123_OK)
+    throw InputError(fmt::format("it is damaged ({})", mpg123_strerror(decoder.get())));
+  info.frames = std::max<sf_count_t>(0, mpg123_length(decoder.get()));
+  // Tags or other data may follow the last frame, so only missing samples count as damage.
+  return decode_samples(info, [&](std::span<float> block, const char*& /*error*/) {
+    size_t size = 0;
+    while (mpg123_read(decoder.get(), block.data(), block.size_bytes(), &size) == MPG123_NEW_FORMAT && size == 0) {
+    }
+    return static_cast<sf_count_t>(size / sizeof(float) / info.channels);
+  });
 }
 
 }  // namespace
@@ -125,7 +157,8 @@ Piece load_piece(const fs::path& path) try {
   if (file == nullptr)
     throw InputError(fmt::format("it is not an intact WAV, AIFF, FLAC, MP3 or Ogg file; {}", kConversionAdvice));
   check_format(info);
-  return {.name = path.filename(), .samples = decode_samples(file.get(), info)};
+  const bool is_mp3 = (info.format & SF_FORMAT_TYPEMASK) == SF_FORMAT_MPEG;
+  return {.name = path.filename(), .samples = is_mp3 ? decode_mp3_file(path, info) : decode_file(file.get(), info)};
 } catch (const InputError& error) {
   throw InputError(
       fmt::format("cannot load \"{}\": {}", osc::format_untrusted_text(path.filename().string()), error.what()));
@@ -169,7 +202,7 @@ size_t find_piece(const std::vector<fs::path>& pieces, const std::string& select
     throw InputError(fmt::format("pieces {} and {} are both named \"{}\"; give the extension or the number",
                                  indexes[0] + 1, indexes[1] + 1, osc::format_untrusted_text(name)));
   }
-  throw InputError(fmt::format("none of the player's {} pieces has the name or number \"{}\"", pieces.size(),
+  throw InputError(fmt::format("no piece has the name or number \"{1}\"; the player has {0}", pieces.size(),
                                osc::format_untrusted_text(selector)));
 }
 

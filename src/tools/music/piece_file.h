@@ -1,4 +1,4 @@
-// Finds and decodes pieces of music, with libsndfile and libsoxr.
+// Finds and decodes pieces of music, with libsndfile, libmpg123 and libsoxr.
 #pragma once
 
 #include <filesystem>
