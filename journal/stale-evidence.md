@@ -18,6 +18,14 @@ stated a figure that no running process could have renewed or refuted. Each has 
 
 The earlier guess for 63001139, a policer that is tested too rarely, was wrong. A trace of the probes showed one every second.
 
+Fresh seeds, and other seeds for a stored schedule, then showed three more:
+
+| Schedule | Cause | Change |
+| --- | --- | --- |
+| 67000238 | A viewer of whole frames observed lateness only in the last layer. A late middle layer left it with `no_frames` | Every required layer counts |
+| `thin_relay_answers_no_request`, 1 of 8 seeds | A route that missed the deadline only by the clock margin was `path_too_long`, with a relay's queue in its figure | It is `clock_error` |
+| The same, 2 of 12 seeds | The only relay's heartbeats were late on its full uplink, and every source behind it was `site_down` | A relay's route counts for 1.45 s after its last packet |
+
 ## What remains
 
 In 66005608 the status is true. A partition ends 6 ms before the source pauses, and a relay delivers the last frame, so the

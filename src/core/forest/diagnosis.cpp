@@ -21,6 +21,9 @@ constexpr Duration kLastQuoteLifetime = 10s;       // For about this long, its p
 constexpr Duration kCapacityRefusalLifetime = 4s;  // A sender's estimate follows its line within 5 s.
 constexpr Duration kRouteSendDelay = 100ms;        // For the neighbour's next update of the topology.
 constexpr Duration kRouteSettlingTime = 700ms;     // Two updates of the topology in a large space.
+// After the last packet of the relay that offers the route. An idle link has a heartbeat every second, and is polled
+// 1.5 s after the last one.
+constexpr Duration kRouteLifetime = 1450ms;
 
 RefusalDetail describe_silence(const SiteState& site, TimePoint now, const TreeNode& node) {
   const TimePoint start_time = std::max(node.subscription.get_meter().get_arrival_time(), node.request_start_time);
@@ -33,8 +36,11 @@ RefusalDetail describe_missing_route(const SiteState& site, const TreeNode& node
     const bool are_routes_due =
         neighbor.routes.empty() &&
         neighbor.path_time < neighbor.session_time + neighbor.path.get_round_trip_time() + kRouteSendDelay;
-    if (neighbor.path.last_packet_time > neighbor.silence_start_time && !neighbor.path.is_following_sibling &&
-        (are_routes_due || neighbor.routes.contains(node.track.site)))
+    const bool is_link_up = neighbor.path.last_packet_time > neighbor.silence_start_time;
+    // A relay whose uplink is full delays its heartbeats, which says nothing about the source.
+    const bool is_route_fresh = is_link_up || neighbor.path_time < neighbor.path.last_packet_time + kRouteLifetime;
+    if (!neighbor.path.is_following_sibling &&
+        ((is_link_up && are_routes_due) || (is_route_fresh && neighbor.routes.contains(node.track.site))))
       return describe_silence(site, neighbor.path_time, node);
   }
   return RefusalDetail::make_site_down(node.track.site);
@@ -94,11 +100,16 @@ std::optional<RefusalDetail> find_full_neighbor(const SiteState& site, const Tre
 // For a min_delay above `limit`.
 TrackStatus describe_excess_delay(const SiteState& site, const TreeNode& node, Duration min_delay, Duration limit) {
   const Duration publish_delay = node.descriptor.publish_delay;
-  return {StreamState::kUnreachable, explain_excess_delay(node.track.site, site.config.site,
-                                                          {.publish_delay = publish_delay,
-                                                           .route_delay = min_delay - publish_delay,
-                                                           .uncertainty = site.get_delay_uncertainty(node.track.site)},
-                                                          limit)};
+  const Duration uncertainty = site.get_delay_uncertainty(node.track.site);
+  // `limit` lacks the clock margin. A route that would fit with exact clocks is not too long.
+  if (const Duration margin = site.get_clock_margin(node.track.site);
+      margin > kAsymmetryMargin && min_delay - uncertainty <= limit + margin)
+    return {StreamState::kUnreachable, RefusalDetail::make_clock_error(node.track.site, uncertainty)};
+  return {StreamState::kUnreachable,
+          explain_excess_delay(
+              node.track.site, site.config.site,
+              {.publish_delay = publish_delay, .route_delay = min_delay - publish_delay, .uncertainty = uncertainty},
+              limit)};
 }
 
 // The refusal if frames that `parent` has at parent_position would be late only for their transfer time on its hop.

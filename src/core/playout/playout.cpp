@@ -132,10 +132,13 @@ void Playout::receive_frame(TimePoint now, const FrameInfo& info, const Envelope
                      .frame_number = info.frame_number,
                      .published_layer_count = envelope.layer_count,
                      .dependent_layer_mask = envelope.dependent_layer_mask};
+  // Only the last required layer counts a frame as dropped, but any of them can be the late one.
+  const bool is_inner_layer_late = !settings_.options.accepts_partial_frames && layer + 1 < envelope.layer_count &&
+                                   now > frame.get_expiry_time(settings_.deadline);
   const auto cause =
       stream.buffer.receive_layer(now, layer, std::move(frame), timeline.synchronizer.get_position(stream.buffer));
   if (cause) statistics_.count_drop(*cause);
-  if (cause == FrameDropCause::kLate) stream.reporter.record_late_frame(now, timing);
+  if (cause == FrameDropCause::kLate || is_inner_layer_late) stream.reporter.record_late_frame(now, timing);
   if (cause == FrameDropCause::kOvertaken &&
       timing.capture_time < timeline.instant_timing.capture_time + (2 * settings_.tick_period))
     stream.reporter.record_missed_instant(now, timing, timeline.instant_timing);
