@@ -21,10 +21,20 @@ export function isGuestToken(token: string | undefined): boolean {
   return token?.startsWith("guest.") ?? false;
 }
 
-/** A guest's token is a private key of 32 bytes and a DER certificate, whose second time is the expiry. */
-export function readGuestExpiry(token: string | undefined): Date | undefined {
+// A guest's token is a private key of 32 bytes and a DER certificate.
+function readCertificate(token: string | undefined): string {
   const text = /^guest\.((?:[\w-]{4})+)$/.exec(token ?? "")?.[1] ?? "";
-  const certificate = atob(text.replaceAll("-", "+").replaceAll("_", "/")).slice(32);
+  return atob(text.replaceAll("-", "+").replaceAll("_", "/")).slice(32);
+}
+
+/** It selects only which controls the page shows. The gateway verifies the token. */
+export function isDirectorToken(token: string | undefined): boolean {
+  return readCertificate(token).includes("+director");
+}
+
+/** The certificate's second time is the expiry. */
+export function readGuestExpiry(token: string | undefined): Date | undefined {
+  const certificate = readCertificate(token);
   const digits = /\d{12}Z..(\d{12}|\d{14})Z/s.exec(certificate)?.[1]?.padStart(14, "20");
   return digits ? new Date(digits.replace(/(....)(..)(..)(..)(..)(..)/, "$1-$2-$3T$4:$5:$6Z")) : undefined;
 }

@@ -159,6 +159,10 @@ void VIEWCAST_EXPORT(reportServers)() {
   }
 }
 
+bool VIEWCAST_EXPORT(hasEdges)() {
+  return client->has_edges();
+}
+
 // Null until a server has accepted the viewer.
 const char* VIEWCAST_EXPORT(getSiteName)() {
   return client->get_site_name().empty() ? nullptr : client->get_site_name().c_str();

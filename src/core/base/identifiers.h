@@ -70,6 +70,7 @@ constexpr bool is_named_role(Role role) {
 struct ViewerLimits {
   std::vector<std::string> site_names;  // Whose streams and tracks it may receive. Empty for every site.
   std::optional<std::chrono::sys_seconds> expiry_time;
+  bool is_director = false;  // A guest whose page may publish: see docs/director.md.
 
   [[nodiscard]] bool is_expired(std::chrono::sys_seconds wall_time) const {
     return expiry_time && wall_time >= *expiry_time;

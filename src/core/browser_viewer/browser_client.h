@@ -42,6 +42,7 @@ class BrowserClient final : BrowserSockets, SocketOpener {
   [[nodiscard]] std::vector<DialedServer> list_servers() const { return dialer_.list_servers(); }
   // Of the first server that accepted the client.
   [[nodiscard]] const std::string& get_site_name() const { return site_name_; }
+  [[nodiscard]] bool has_edges() const { return dialer_.has_edges(); }
 
  private:
   void send_message(PeerId socket, ByteSpan message) override { host_.send_message(socket, message); }

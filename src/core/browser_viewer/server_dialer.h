@@ -59,6 +59,7 @@ class ServerDialer {
 
   // One entry for each accepted connection, and one for each URL without any.
   [[nodiscard]] std::vector<DialedServer> list_servers() const;
+  [[nodiscard]] bool has_edges() const { return has_edges_; }
 
  private:
   struct Server {

@@ -37,6 +37,10 @@ class DataPublishers {
   [[nodiscard]] PeerId find_peer(const DataTrackId& track, uint32_t epoch) const;
   // Whether the track's admitted publisher has another epoch.
   [[nodiscard]] bool is_replaced(const DataTrackId& track, uint32_t epoch) const;
+  // Empty if the track fits beside admitted_tracks.
+  [[nodiscard]] std::string find_admission_error(const DataTrackDescriptor& descriptor,
+                                                 std::span<const DataTrackDescriptor> admitted_tracks,
+                                                 size_t remote_track_count) const;
 
  private:
   struct Publisher {
@@ -57,9 +61,6 @@ class DataPublishers {
   // Of the newly connected `peers`, orders those that had fallen silent earlier after those that were still running.
   void demote_stalled_publishers(TimePoint now, std::vector<PeerId> peers);
   void send_grant(TimePoint now, PeerId peer, DataGrant grant = {});
-  [[nodiscard]] std::string find_admission_error(const DataTrackDescriptor& descriptor,
-                                                 std::span<const DataTrackDescriptor> admitted_tracks,
-                                                 size_t remote_track_count) const;
 
   GatewayContext& context_;
   std::map<PeerId, Publisher> publishers_;

@@ -64,12 +64,17 @@ void DataRepairService::receive_request(TimePoint now, PeerId peer, ByteSpan byt
   request->is_from_outside = !is_viewer || context_.access->is_outside(peer);
   if (request->subscription_age) *request->subscription_age += context_.transport.get_path_status(peer).round_trip_time;
 
+  if (std::optional<std::vector<DataRepair>> repairs = page_tracks_.answer_request(now, *request)) {
+    for (DataRepair& repair : *repairs) return_repair(now, std::move(repair));
+    return;
+  }
   static const DataLog kEmptyLog;
   const auto entry = logs_.find({request->track, request->epoch});
   const DataLog& log = entry != logs_.end() ? entry->second : kEmptyLog;
   for (DataRepair& repair : log.answer_request(now, *request)) return_repair(now, std::move(repair));
   if (request->is_answered()) return;
-  if (publishers_.is_replaced(request->track, request->epoch)) return answer_for_replaced_publisher(now, *request, log);
+  if (publishers_.is_replaced(request->track, request->epoch) || page_tracks_.is_publishing(request->track))
+    return answer_for_replaced_publisher(now, *request, log);
   context_.transport.send_event(now, find_upstream_peer(*request), Topic::kDataRepairRequest, encode_message(*request),
                                 /*is_redundant=*/false);
 }

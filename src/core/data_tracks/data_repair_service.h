@@ -7,6 +7,7 @@
 
 #include "core/data_tracks/data_publishers.h"
 #include "core/data_tracks/data_sender.h"
+#include "core/data_tracks/page_tracks.h"
 #include "core/gateway_context/neighbor_table.h"
 #include "core/wire/data_log.h"
 
@@ -15,8 +16,13 @@ namespace viewcast {
 class DataRepairService {
  public:
   DataRepairService(GatewayContext& context, const NeighborTable& neighbors, const DataPublishers& publishers,
-                    const DataRouter& router, DataSender& sender)
-      : context_(context), neighbors_(neighbors), publishers_(publishers), router_(router), sender_(sender) {}
+                    const PageTracks& page_tracks, const DataRouter& router, DataSender& sender)
+      : context_(context),
+        neighbors_(neighbors),
+        publishers_(publishers),
+        page_tracks_(page_tracks),
+        router_(router),
+        sender_(sender) {}
 
   // The packet must be authorized, and its capture time must be on this gateway's clock.
   void cache_packet(const DataPacket& packet);
@@ -38,6 +44,7 @@ class DataRepairService {
   GatewayContext& context_;
   const NeighborTable& neighbors_;
   const DataPublishers& publishers_;
+  const PageTracks& page_tracks_;
   const DataRouter& router_;
   DataSender& sender_;
   std::map<std::pair<DataTrackId, uint32_t>, DataLog> logs_;  // By track and epoch.

@@ -40,14 +40,16 @@ uint8_t count_preceding_packets(const ReplayWindow& window, uint64_t packet_numb
 }  // namespace
 
 DataTrackService::DataTrackService(GatewayContext& context, const NeighborTable& neighbors,
-                                   const SiteDirectory& directory)
+                                   const SiteDirectory& directory, PageTracks::PacketStamper stamp_packet,
+                                   uint64_t seed)
     : context_(context),
       neighbors_(neighbors),
       directory_(directory),
       publishers_(context),
+      page_tracks_(context, std::move(stamp_packet), seed),
       router_(context.site),
       sender_(context, allocator_),
-      repairs_(context, neighbors, publishers_, router_, sender_),
+      repairs_(context, neighbors, publishers_, page_tracks_, router_, sender_),
       dancers_(context) {}
 
 void DataTrackService::receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes) {
@@ -132,12 +134,22 @@ void DataTrackService::receive_packet(TimePoint now, PeerId peer, DataPacket pac
     has_new_state_ = true;  // A publisher that returns from a stall awaits its admission.
     return;
   }
-  Transport& transport = context_.transport;
-  const CaptureStamp stamp = translate_capture(packet, transport, peer);
+  const CaptureStamp stamp = translate_capture(packet, context_.transport, peer);
   packet.capture_time = stamp.capture_time;
   packet.clock_error = stamp.clock_error;
   packet.is_private |=
       context_.access->needs_private_mark(packet.track.site, std::nullopt, stamp.capture_time - stamp.clock_error);
+  forward_packet(now, std::move(packet), context_.peers.at(peer).kind == PeerKind::kSibling);
+}
+
+PageResponse DataTrackService::receive_page_request(TimePoint now, uint64_t session_id, const PageRequest& request) {
+  is_in_use_ = true;
+  if (page_tracks_.open_track(session_id, request.track_name)) update_tracks(now);
+  return page_tracks_.publish_message(now, session_id, request);
+}
+
+void DataTrackService::forward_packet(TimePoint now, DataPacket packet, bool is_from_sibling) {
+  Transport& transport = context_.transport;
   const Duration age = now - packet.capture_time;
   const bool is_late = age > context_.config.deadline;
   if (age >= -kMaxCaptureLead) repairs_.cache_packet(packet);
@@ -153,7 +165,7 @@ void DataTrackService::receive_packet(TimePoint now, PeerId peer, DataPacket pac
       transport.send_event(now, subscriber, Topic::kDataPacket, bytes);
     }
   }
-  if (context_.is_open_to_clients && context_.peers.at(peer).kind != PeerKind::kSibling) {
+  if (context_.is_open_to_clients && !is_from_sibling) {
     for (const PeerId sibling : siblings_)
       transport.send_event(now, sibling, Topic::kDataPacket, bytes, /*is_redundant=*/false);
   }
@@ -218,6 +230,8 @@ TimePoint DataTrackService::advance(TimePoint now, TimePoint predecessor_time) {
     const TimePoint oldest_time = now - (2 * context_.config.deadline) - kMaxCaptureLead;
     std::erase_if(epochs_, [oldest_time](const auto& entry) { return entry.second.receive_time < oldest_time; });
   }
+  for (DataPacket& packet : page_tracks_.take_packets(now))
+    forward_packet(now, std::move(packet), /*is_from_sibling=*/false);
   dancers_.advance(now);
   return sender_.advance(now, predecessor_time);
 }
@@ -232,8 +246,9 @@ void DataTrackService::update_tracks(TimePoint now) {
     if (peer != neighbors_.get_link_peer(entry.site)) remote_gateways_[peer].unlinked_time = now;
   }
   const auto is_remote = [this](const auto& entry) { return entry.first.site != context_.site; };
-  const std::vector<DataTrackDescriptor> local_tracks =
-      publishers_.admit_tracks(now, std::ranges::count_if(router_.get_selections(), is_remote));
+  const size_t remote_track_count = std::ranges::count_if(router_.get_selections(), is_remote);
+  std::vector<DataTrackDescriptor> local_tracks = publishers_.admit_tracks(now, remote_track_count);
+  page_tracks_.admit_tracks(now, publishers_, remote_track_count, local_tracks);
   // The neighbours use a draining gateway's last state until they have its successor's.
   if (context_.is_draining) return;
 

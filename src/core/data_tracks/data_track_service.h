@@ -15,6 +15,7 @@
 #include "core/data_tracks/data_repair_service.h"
 #include "core/data_tracks/data_sender.h"
 #include "core/data_tracks/data_subscription_history.h"
+#include "core/data_tracks/page_tracks.h"
 #include "core/gateway_context/neighbor_table.h"
 #include "core/gateway_context/site_directory.h"
 #include "core/session/replay_window.h"
@@ -23,11 +24,15 @@ namespace viewcast {
 
 class DataTrackService {
  public:
-  DataTrackService(GatewayContext& context, const NeighborTable& neighbors, const SiteDirectory& directory);
+  DataTrackService(GatewayContext& context, const NeighborTable& neighbors, const SiteDirectory& directory,
+                   PageTracks::PacketStamper stamp_packet, uint64_t seed);
 
   // Takes the topics for which is_data_topic holds, and Topic::kLayoutRequest.
   void receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes);
   void remove_peer(PeerId peer);
+  // A session is one page's connection. The host has authorized it, and calls advance afterwards.
+  PageResponse receive_page_request(TimePoint now, uint64_t session_id, const PageRequest& request);
+  void close_page_session(TimePoint now, uint64_t session_id) { page_tracks_.close_session(now, session_id); }
   // Returns the time of the next call. predecessor_time is Election::get_predecessor_time.
   TimePoint advance(TimePoint now, TimePoint predecessor_time);
 
@@ -56,6 +61,8 @@ class DataTrackService {
   // Returns false if the value is malformed.
   bool receive_state(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes);
   void receive_packet(TimePoint now, PeerId peer, DataPacket packet);
+  // Takes an authorized packet, with its capture time on this gateway's clock.
+  void forward_packet(TimePoint now, DataPacket packet, bool is_from_sibling);
   [[nodiscard]] bool is_lateness_monitored(const DataTrackId& track) const;
   // Forwards a few of the late packets, from which the sites downstream detect the lateness.
   void record_lateness(TimePoint now, const DataPacket& packet, bool is_late);
@@ -85,6 +92,7 @@ class DataTrackService {
   const NeighborTable& neighbors_;
   const SiteDirectory& directory_;
   DataPublishers publishers_;
+  PageTracks page_tracks_;
   DataRouter router_;
   DataAllocator allocator_;
   DataDownlink downlink_;

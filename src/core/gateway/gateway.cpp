@@ -415,6 +415,10 @@ AirSwitch& Gateway::get_air_switch() {
   return implementation_->parts_.air_switch;
 }
 
+DataTrackService& Gateway::get_data_tracks() {
+  return implementation_->parts_.data_tracks;
+}
+
 Membership& Gateway::get_membership() {
   return implementation_->parts_.membership;
 }

@@ -16,6 +16,7 @@ namespace viewcast {
 
 class AirSwitch;
 class BrowserService;
+class DataTrackService;
 class LastHopSink;
 class Membership;
 class SecurityProvider;
@@ -81,6 +82,7 @@ class Gateway final : public Endpoint {
 
   // Call advance after changing it.
   [[nodiscard]] AirSwitch& get_air_switch();
+  [[nodiscard]] DataTrackService& get_data_tracks();
   [[nodiscard]] Membership& get_membership();
   // Of the connected cameras.
   [[nodiscard]] std::vector<PeerCredential> list_camera_credentials() const;

@@ -45,8 +45,15 @@ struct GatewayParts {
         browsers(context, viewers, viewer_forwarder),
         children(context, neighbors),
         status_exchange(context, neighbors),
-        data_tracks(context, neighbors, membership.get_directory()) {
+        data_tracks(context, neighbors, membership.get_directory(), std::bind_front(&GatewayParts::stamp_packet, this),
+                    process_id) {
     context.access = &access;
+  }
+
+  // For a packet that this gateway publishes itself.
+  void stamp_packet(DataPacket& packet) const {
+    packet.site_stamp = {time.get_clock_id(), packet.capture_time, packet.clock_error};
+    packet.reference_stamp = time.get_reference().make_stamp(packet.site_stamp);
   }
 
   RevocationService revocations;

@@ -29,6 +29,7 @@ class TimeService {
 
   // Random for each start of the gateway.
   [[nodiscard]] uint32_t get_clock_id() const { return clock_id_; }
+  [[nodiscard]] const TimeReference& get_reference() const { return clock_.reference; }
   [[nodiscard]] TimeStatus get_status() const { return mesh_.get_status(clock_.reference, has_time_source()); }
   // By how much a viewer takes a capture to be earlier than FrameInfo's time and error say: for each site that
   // has a session, and their median for any other.

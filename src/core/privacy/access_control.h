@@ -47,6 +47,10 @@ class AccessControl {
     return source == context_.site && air.is_private(camera_index, earliest_capture_time) &&
            air.get_status(camera_index) != AirStatus::kOffSinceStart;
   }
+  // The mark for a message that the gateway publishes itself.
+  [[nodiscard]] bool is_track_data_private(TimePoint earliest_capture_time) const {
+    return air_switch_.get_replica().is_private(std::nullopt, earliest_capture_time);
+  }
   [[nodiscard]] bool is_off_air(std::optional<uint16_t> camera_index) const {
     return air_switch_.get_state().is_off_air(camera_index);
   }

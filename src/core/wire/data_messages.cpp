@@ -89,6 +89,18 @@ std::optional<DataPacket> parse_data_packet(ByteSpan bytes) {
   return packet;
 }
 
+std::vector<DataPacket> split_data_message(const DataPacket& header, ByteSpan payload) {
+  std::vector<DataPacket> packets(count_data_fragments(payload.size()), header);
+  for (uint8_t index = 0; DataPacket & packet : packets) {
+    const ByteSpan fragment = payload.first(std::min(payload.size(), kDataFragmentSize));
+    payload = payload.subspan(fragment.size());
+    packet.fragment_index = index++;
+    packet.fragment_count = static_cast<uint8_t>(packets.size());
+    packet.payload.assign(fragment.begin(), fragment.end());
+  }
+  return packets;
+}
+
 DataPacket make_idle_report(uint64_t last_sequence) {
   return {.fragment_count = 2, .payload = encode_message(IdleReportPayload{last_sequence})};
 }

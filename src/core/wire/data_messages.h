@@ -119,6 +119,9 @@ struct DataPacket {
 // Empty if the packet is malformed or breaks a limit.
 std::optional<DataPacket> parse_data_packet(ByteSpan bytes);
 
+// Returns a copy of `header` for each fragment of `payload`. The caller sets the packet numbers.
+std::vector<DataPacket> split_data_message(const DataPacket& header, ByteSpan payload);
+
 // An idle report tells subscribers the last sequence number of a track that publishes nothing, so that they can tell
 // silence from loss. It is a packet with sequence number 0. A publisher sends at most one in this interval, in addition
 // to its declared rates.

@@ -12,6 +12,14 @@ bool TimeReference::is_valid() const {
          is_valid_clock_value(time.time_since_epoch());
 }
 
+std::optional<ReferenceStamp> TimeReference::make_stamp(const CaptureStamp& site_stamp) const {
+  if (!is_trusted()) return std::nullopt;
+  return ReferenceStamp{
+      .capture_time = site_stamp.capture_time.time_since_epoch() + get_offset(site_stamp.capture_time),
+      .reference_error = error,
+      .hop_error = site_stamp.clock_error};
+}
+
 bool PeerClockBound::is_valid() const {
   return clock_id != 0 && TimeReference{.time = peer_time, .offset = offset, .skew = skew, .error = error}.is_valid();
 }
@@ -52,10 +60,7 @@ std::optional<Duration> GatewayReferences::find_reference_correction(PeerId gate
 std::optional<ReferenceStamp> GatewayReferences::make_stamp(PeerId gateway, const CaptureStamp& site_stamp) const {
   const TimeReference* reference = find_reference(gateway);
   if (reference == nullptr || site_stamp.clock_id == 0) return std::nullopt;
-  const TimePoint time = site_stamp.capture_time;
-  return ReferenceStamp{.capture_time = time.time_since_epoch() + reference->get_offset(time),
-                        .reference_error = reference->error,
-                        .hop_error = site_stamp.clock_error};
+  return reference->make_stamp(site_stamp);
 }
 
 }  // namespace viewcast

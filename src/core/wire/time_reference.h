@@ -35,6 +35,15 @@ enum class TimeSourceState : uint8_t {
   kOff,      // The gateway's configuration turns it off.
 };
 
+// The true capture time is within reference_error + hop_error of capture_time.
+struct ReferenceStamp {
+  Duration capture_time{};
+  Duration reference_error{};  // Of the publisher's gateway.
+  Duration hop_error{};        // Between the publisher and that gateway.
+
+  static auto tie_fields(auto& self) { return std::tie(self.capture_time, self.reference_error, self.hop_error); }
+};
+
 // Maps one gateway's clock to reference time.
 struct TimeReference {
   ReferenceState state = ReferenceState::kNone;
@@ -53,6 +62,8 @@ struct TimeReference {
   [[nodiscard]] Duration get_offset(TimePoint gateway_time) const {
     return offset + from_seconds(to_seconds(gateway_time - time) * static_cast<double>(skew));
   }
+  // `site_stamp` is on the gateway's clock. Empty unless is_trusted.
+  [[nodiscard]] std::optional<ReferenceStamp> make_stamp(const CaptureStamp& site_stamp) const;
 
   static auto tie_fields(auto& self) { return std::tie(self.state, self.time, self.offset, self.skew, self.error); }
 };
@@ -64,15 +75,6 @@ inline constexpr float kMaxClockSkew = 0.02F;
 constexpr bool is_valid_clock_value(Duration value) {
   return std::chrono::abs(value) < Duration(int64_t{1} << 54);
 }
-
-// The true capture time is within reference_error + hop_error of capture_time.
-struct ReferenceStamp {
-  Duration capture_time{};
-  Duration reference_error{};  // Of the publisher's gateway.
-  Duration hop_error{};        // Between the publisher and that gateway.
-
-  static auto tie_fields(auto& self) { return std::tie(self.capture_time, self.reference_error, self.hop_error); }
-};
 
 // What packets prove about the clock of another site's gateway: no packet arrives before it was sent.
 struct PeerClockBound {

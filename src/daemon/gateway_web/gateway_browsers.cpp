@@ -73,24 +73,26 @@ bool GatewayBrowsers::is_known_valid(const Credential& credential) const {
   return entry != accesses_.end() && !entry->second.expired();
 }
 
+std::function<bool()> GatewayBrowsers::make_access_check(const Credential& credential) {
+  const std::scoped_lock lock(mutex_);
+  std::weak_ptr<Access>& entry = accesses_[credential.get_serial()];
+  std::shared_ptr<Access> access = entry.lock();
+  if (!access)
+    entry = access = std::make_shared<Access>(PeerCredential{credential.get_identity(), credential.get_serial()});
+  return [access] { return access->is_valid.load(); };
+}
+
 std::unique_ptr<WebSocketHandler> GatewayBrowsers::open_session(const Credential& credential,
                                                                 const SocketAddress& address, bool is_guest,
                                                                 WebSocketNotifier notify) {
   const Identity& identity = credential.get_identity();
-  std::shared_ptr<Access> access;
-  {
-    const std::scoped_lock lock(mutex_);
-    std::weak_ptr<Access>& entry = accesses_[credential.get_serial()];
-    access = entry.lock();
-    if (!access) entry = access = std::make_shared<Access>(PeerCredential{identity, credential.get_serial()});
-  }
   ViewerSessionConfig config{.location = SessionLocation::kByRoundTrip,
                              .viewer_name = identity.viewer_name,
                              .address = address,
                              .is_guest = is_guest || identity.limits != ViewerLimits{}};
   for (const std::string& site_name : identity.limits.site_names)
     config.permitted_sites.push_back(make_site_id(site_name));
-  return hub_.open_session(std::move(config), std::move(notify), [access] { return access->is_valid.load(); });
+  return hub_.open_session(std::move(config), std::move(notify), make_access_check(credential));
 }
 
 }  // namespace viewcast

@@ -36,9 +36,11 @@ class GatewayBrowsers final : LastHopSink {
   // Call it on the gateway's thread, in each of its turns.
   void advance(TimePoint now);
 
-  // These two are for the listener's thread. The session ends when `credential` expires or is revoked.
+  // These three are for the listener's thread. The session ends when `credential` expires or is revoked.
   std::unique_ptr<WebSocketHandler> open_session(const Credential& credential, const SocketAddress& address,
                                                  bool is_guest, WebSocketNotifier notify);
+  // The result returns false once `credential` has expired or is revoked.
+  std::function<bool()> make_access_check(const Credential& credential);
   // Whether an open session has `credential`, and the gateway's thread has lately found it valid.
   [[nodiscard]] bool is_known_valid(const Credential& credential) const;
 

@@ -3,12 +3,14 @@
 #include <fmt/core.h>
 
 #include "core/base/error.h"
+#include "daemon/gateway_web/publisher_socket.h"
 #include "platform/security/guest_token.h"
 
 namespace viewcast {
 namespace {
 
 constexpr long kMaxDocumentSocketCount = 32;
+constexpr long kMaxPublisherSocketCount = 32;  // For each credential.
 
 bool is_document_path(const std::string& path) {
   return path == "/api/site" || path == "/api/space" || path == "/api/history";
@@ -38,6 +40,7 @@ GatewayWebService::GatewayWebService(WebSettings settings, Credential gateway_cr
     : handle_air_request_(std::move(handle_air_request)),
       is_revoked_(std::move(is_revoked)),
       monitor_(std::move(read_status)),
+      thread_(thread),
       site_urls_(std::move(settings.site_urls)),
       assets_(load_static_assets(find_asset_directory())),
       gateway_credential_(std::move(gateway_credential)),
@@ -76,6 +79,29 @@ std::variant<Credential, HttpResponse> GatewayWebService::admit_browser(const Ht
   return *credential;
 }
 
+std::variant<Credential, HttpResponse> GatewayWebService::admit_publisher(const HttpRequest& request) {
+  auto admission = admit_browser(request);
+  const auto* credential = std::get_if<Credential>(&admission);
+  if (credential == nullptr) return admission;
+  if (is_guest_token(request.token) && !credential->get_identity().limits.is_director)
+    return make_text_response(403, "a guest's link cannot publish; issue the credential with --director");
+  if (publisher_socket_counters_[credential->get_serial()].use_count() > kMaxPublisherSocketCount)
+    return make_text_response(503, fmt::format("{} pages already publish with this token", kMaxPublisherSocketCount));
+  return admission;
+}
+
+std::unique_ptr<WebSocketHandler> GatewayWebService::open_publisher_socket(const HttpRequest& request,
+                                                                           WebSocketNotifier notify) {
+  const auto admission = admit_publisher(request);
+  const auto* credential = std::get_if<Credential>(&admission);
+  if (credential == nullptr) return nullptr;
+  std::shared_ptr<int>& counter = publisher_socket_counters_.at(credential->get_serial());
+  if (!counter) counter = std::make_shared<int>();
+  return std::make_unique<PublisherSocket>(
+      thread_, std::move(notify),
+      [counter, is_valid = browsers_.make_access_check(*credential)] { return is_valid(); });
+}
+
 HttpResponse GatewayWebService::handle_request(const HttpRequest& request) {
   const std::string& path = request.path;
   if (path.starts_with("/api/air")) return handle_air_request_(request);
@@ -84,8 +110,8 @@ HttpResponse GatewayWebService::handle_request(const HttpRequest& request) {
   if (path == "/healthz" || path == "/metrics" || is_document_path(path)) {
     return handle_status_request(path);
   }
-  if (path == kViewerSocketPath) {
-    const auto admission = admit_browser(request);
+  if (path == kViewerSocketPath || path == kPublisherSocketPath) {
+    const auto admission = path == kViewerSocketPath ? admit_browser(request) : admit_publisher(request);
     if (const auto* rejection = std::get_if<HttpResponse>(&admission)) return *rejection;
     if (const auto refusal = browsers_.get_status().refusal)
       return make_text_response(503, format_end_reason(*refusal));
@@ -119,6 +145,7 @@ std::unique_ptr<WebSocketHandler> GatewayWebService::open_websocket(const HttpRe
     const HttpResponse response = handle_status_request(request.path);
     if (response.status_code == 200) return std::make_unique<DocumentSocket>(response.body, document_socket_counter_);
   }
+  if (request.path == kPublisherSocketPath) return open_publisher_socket(request, std::move(notify));
   if (request.path != kViewerSocketPath) return nullptr;
   const auto admission = admit_browser(request);
   const auto* credential = std::get_if<Credential>(&admission);

@@ -36,11 +36,16 @@ class GatewayWebService final : HttpApplication {
   HttpResponse handle_status_request(const std::string& path);
   // The credential with which the browser views, or the response that refuses it.
   [[nodiscard]] std::variant<Credential, HttpResponse> admit_browser(const HttpRequest& request) const;
+  // The same for a page that publishes, which needs the site's token or a director's link.
+  std::variant<Credential, HttpResponse> admit_publisher(const HttpRequest& request);
+  std::unique_ptr<WebSocketHandler> open_publisher_socket(const HttpRequest& request, WebSocketNotifier notify);
 
   RequestHandler handle_air_request_;
   RevocationCheck is_revoked_;
   MonitorThread monitor_;
-  std::shared_ptr<int> document_socket_counter_ = std::make_shared<int>();  // Each open DocumentSocket shares it.
+  std::shared_ptr<int> document_socket_counter_ = std::make_shared<int>();      // Each open DocumentSocket shares it.
+  std::map<CredentialSerial, std::shared_ptr<int>> publisher_socket_counters_;  // Likewise for PublisherSocket.
+  GatewayThread thread_;
   std::vector<std::string> site_urls_;
   StaticAssets assets_;
   Credential gateway_credential_;

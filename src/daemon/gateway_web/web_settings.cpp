@@ -23,7 +23,9 @@ std::vector<std::string> normalize_site_urls(const HttpConfig& config) {
 
 // Without the token.
 AccessConfig make_access_config(const HttpConfig& config) {
-  AccessConfig access{.guest_path = std::string(kViewerSocketPath), .trusted_proxies = config.trusted_proxies};
+  AccessConfig access{.guest_path = std::string(kViewerSocketPath),
+                      .director_path = std::string(kPublisherSocketPath),
+                      .trusted_proxies = config.trusted_proxies};
   for (const std::string& host : config.allowed_hosts) {
     const std::optional<Origin> origin = parse_authority(host, false);
     if (!origin) throw InputError(fmt::format("http.allowed_hosts: \"{}\" is not a host name or IP address", host));

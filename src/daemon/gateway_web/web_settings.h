@@ -9,6 +9,7 @@
 namespace viewcast {
 
 inline constexpr std::string_view kViewerSocketPath = "/api/viewer";
+inline constexpr std::string_view kPublisherSocketPath = "/api/publisher";
 
 struct WebSettings {
   std::shared_ptr<LoadedHttpConfig> server_config;

@@ -55,7 +55,7 @@ std::optional<HttpResponse> AccessPolicy::check_authorization(const HttpRequest&
     }
   }
   if (!is_public_path && !config_.guest_path.empty() && is_guest_token(request.token)) {
-    if (request.path == config_.guest_path) return std::nullopt;
+    if (request.path == config_.guest_path || request.path == config_.director_path) return std::nullopt;
     return make_text_response(403, "a guest's link opens only the viewer");
   }
   const std::string& token = config_.token;

@@ -33,8 +33,9 @@ struct AccessConfig {
   std::set<std::string> host_names;  // Besides localhost and the loopback addresses.
   std::vector<Origin> origins;       // Besides the request's own.
   std::string token;                 // If it is empty, direct requests need none, and forwarded ones are refused.
-  // The only path that takes a guest's token. The application must verify that token.
+  // The only two paths that take a guest's token. The application must verify that token.
   std::string guest_path;
+  std::string director_path;
   std::vector<IpNetwork> trusted_proxies;  // They may state a client's address.
 };
 

@@ -18,10 +18,11 @@ void check_name(std::string_view field_name, std::string_view name) {
 
 void check_limits(const Identity& identity) {
   if (identity.role != Role::kViewer && identity.limits != ViewerLimits{}) {
-    throw InputError(fmt::format("{}: only a viewer can be limited to sites or expire", format_identity(identity)));
+    throw InputError(fmt::format("{}: only a viewer can be limited to sites or expire, or be a director",
+                                 format_identity(identity)));
   }
   for (const std::string& site_name : identity.limits.site_names) check_name("site name", site_name);
-  const size_t length = fmt::formatted_size("{}", fmt::join(identity.limits.site_names, ","));
+  const size_t length = format_limit_names(identity.limits).size();
   if (length > kMaxSiteListLength) {
     throw InputError(fmt::format("the list of sites has {} characters; the limit is {}", length, kMaxSiteListLength));
   }

@@ -11,6 +11,8 @@
 namespace viewcast {
 namespace {
 
+// It is no valid site name, so a release without directors refuses the credential. web/pages/token.ts looks for it too.
+constexpr std::string_view kDirectorMark = "+director";
 constexpr const char* kNoExpiry = "99991231235959Z";  // RFC 5280, section 4.1.2.5.
 
 // Both identifiers are under the arc of UUIDs (ITU-T X.667), which needs no registration.
@@ -99,10 +101,9 @@ std::optional<std::vector<RevocationId>> read_revocation_ids(const X509& certifi
   return ids;
 }
 
-// The extension's value is a UTF8String of site names, separated by commas.
 void add_limits(X509& certificate, const ViewerLimits& limits) {
   add_string_extension(certificate, *make_limits_extension_id(), ASN1_ITEM_rptr(ASN1_UTF8STRING), /*is_critical=*/true,
-                       fmt::format("{}", fmt::join(limits.site_names, ",")));
+                       format_limit_names(limits));
   if (!limits.expiry_time) return;
   check_openssl(ASN1_TIME_set(X509_getm_notAfter(&certificate), limits.expiry_time->time_since_epoch().count()) !=
                 nullptr);
@@ -116,7 +117,11 @@ std::optional<ViewerLimits> read_limits(const X509& certificate) {
   if (!text) return std::nullopt;
   const ByteSpan names(ASN1_STRING_get0_data(text.get()), ASN1_STRING_length(text.get()));
   for (const auto name : std::views::split(names, uint8_t{','})) {
-    if (!is_valid_name(limits.site_names.emplace_back(name.begin(), name.end()))) return std::nullopt;
+    if (std::ranges::equal(name, kDirectorMark)) {
+      limits.is_director = true;
+    } else if (!is_valid_name(limits.site_names.emplace_back(name.begin(), name.end()))) {
+      return std::nullopt;
+    }
   }
   const ASN1_TIME* expiry = X509_get0_notAfter(&certificate);
   if (ASN1_TIME_compare(expiry, make_time(kNoExpiry).get()) == 0) return limits;
@@ -142,6 +147,12 @@ int refuse_passphrase(char* /*buffer*/, int /*size*/, int /*is_writing*/, void* 
 }
 
 }  // namespace
+
+std::string format_limit_names(const ViewerLimits& limits) {
+  std::vector<std::string> names = limits.site_names;
+  if (limits.is_director) names.emplace_back(kDirectorMark);
+  return fmt::format("{}", fmt::join(names, ","));
+}
 
 uint64_t generate_random_bits() {
   uint64_t bits = 0;

@@ -23,6 +23,8 @@ struct Credential::KeyMaterial {
 
 uint64_t generate_random_bits();
 CredentialSerial generate_serial();
+// The UTF8String in a certificate's extension for limits: the site names and a director's mark, separated by commas.
+std::string format_limit_names(const ViewerLimits& limits);
 OpenSslPointer<EVP_PKEY> generate_signing_key();
 OpenSslPointer<X509> create_authority_certificate(std::string_view space_name, EVP_PKEY& authority_key);
 // Without `serial`, the certificate has a random one.

@@ -106,19 +106,13 @@ std::optional<std::string> TrackPublisher::queue_message(TimePoint now, ByteSpan
   } else {
     idle_report_time_ = std::max(idle_report_time_, now + kIdleReportDelay);
   }
-  const auto fragment_count = static_cast<uint8_t>(count_data_fragments(payload.size()));
-  for (uint8_t index = 0; index < fragment_count; ++index) {
-    const ByteSpan fragment = payload.first(std::min(payload.size(), kDataFragmentSize));
-    payload = payload.subspan(fragment.size());
-    DataPacket packet{.track = descriptor.get_id(),
-                      .epoch = publication_.epoch,
-                      .packet_number = ++last_packet_number_,
-                      .sequence = last_sequence_,
-                      .fragment_index = index,
-                      .fragment_count = fragment_count,
-                      .capture_time = capture_time,
-                      .clock_error = capture_error,
-                      .payload = {fragment.begin(), fragment.end()}};
+  const DataPacket header{.track = descriptor.get_id(),
+                          .epoch = publication_.epoch,
+                          .sequence = last_sequence_,
+                          .capture_time = capture_time,
+                          .clock_error = capture_error};
+  for (DataPacket& packet : split_data_message(header, payload)) {
+    packet.packet_number = ++last_packet_number_;
     if (air_.is_informed()) apply_air_state(packet);
     stamp_packet(now, packet);
     history_.add_packet(packet);

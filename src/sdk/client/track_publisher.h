@@ -3,18 +3,18 @@
 //
 // A packet is kept until its deadline, and is resent to a gateway that reports it missing. A gateway notices a loss
 // only from a later packet, so the newest one is repeated until it is acknowledged. Reliable subscribers can
-// also request older packets, which the TrackHistory keeps.
+// also request older packets, which the DataHistory keeps.
 #pragma once
 
 #include <deque>
 #include <map>
 #include <set>
 
+#include "core/wire/data_history.h"
 #include "core/wire/data_messages.h"
+#include "core/wire/track_rate_limiter.h"
 #include "sdk/client/air_follower.h"
 #include "sdk/client/publisher_clock.h"
-#include "sdk/client/track_history.h"
-#include "sdk/client/track_rate_limiter.h"
 
 namespace viewcast {
 
@@ -78,7 +78,7 @@ class TrackPublisher {
   uint64_t last_packet_number_ = 0;
   TimePoint idle_report_time_ = kDistantPast;  // Of the next one.
   TrackRateLimiter rate_limiter_;
-  TrackHistory history_;
+  DataHistory history_;
   // These two are bounded by the rate and the deadline.
   std::deque<DataPacket> packets_;
   std::map<uint64_t, SentPacket> sent_packets_;  // By packet number.

@@ -111,6 +111,7 @@ void list_credentials(const CredentialOptions& options) {
     fmt::print("{}  {:7}  {}", format_serial(credential.serial), is_revoked ? "revoked" : unrevoked_state,
                format_identity(credential.identity));
     if (!limits.site_names.empty()) fmt::print("  sites {}", fmt::join(limits.site_names, ","));
+    if (limits.is_director) fmt::print("  director");
     if (limits.expiry_time) fmt::print("  until {}", format_utc_time(*limits.expiry_time));
     fmt::print("\n");
   }
@@ -182,11 +183,14 @@ void add_commands(CLI::App& application) {
       issue->add_option("--sites")->description("The only sites that a viewer may receive, as nyc,lon");
   CLI::Option* expires =
       issue->add_option("--expires")->description("The end of a viewer's access, as 12h, 7d or 2027-03-01T18:30Z");
-  issue->callback([options, gateways, cameras, sites, expires] {
+  CLI::Option* director =
+      issue->add_flag("--director")->description("The viewer's link may also talk, point and lead the wall displays");
+  issue->callback([options, gateways, cameras, sites, expires, director] {
     if (options->kind != "site" && gateways->count() + cameras->count() > 0) {
       throw InputError(fmt::format(R"(--gateways and --cameras need the kind "site", not "{}")", options->kind));
     }
     options->limits = parse_limits(*sites, *expires);
+    options->limits.is_director = director->as<bool>();
     issue_credentials(*options);
   });
 }

@@ -30,12 +30,13 @@ void check_keys(const Json& object, const std::set<std::string>& keys) {
 }
 
 LedgerEntry parse_entry(const Json& object) {
-  check_keys(object, {"role", "name", "serial", "revoked", "sites", "expires"});
+  check_keys(object, {"role", "name", "serial", "revoked", "sites", "expires", "director"});
   const std::optional<Role> role = parse_role(object.at("role").get<std::string>());
   if (!role) throw InputError(fmt::format("role {} is not gateway, camera or viewer", object.at("role").dump()));
   std::optional<Identity> identity = parse_identity(*role, object.at("name").get<std::string>());
   if (!identity) throw InputError(fmt::format("name {} is not valid", object.at("name").dump()));
   identity->limits.site_names = object.value("sites", std::vector<std::string>());
+  identity->limits.is_director = object.value("director", false);
   if (object.contains("expires")) identity->limits.expiry_time = parse_expiry_time(object.at("expires"), {});
   const CredentialSerial serial = parse_serial(object.at("serial").get<std::string>());
   return {{std::move(*identity), serial}, object.at("revoked").get<bool>()};
@@ -86,6 +87,7 @@ std::string CredentialLedger::format_limits_json() const {
     if (limits == ViewerLimits{}) continue;
     credentials.push_back(format_entry(entry));
     if (!limits.site_names.empty()) credentials.back()["sites"] = limits.site_names;
+    if (limits.is_director) credentials.back()["director"] = true;
     if (limits.expiry_time) credentials.back()["expires"] = format_utc_time(*limits.expiry_time);
   }
   return format_document(credentials);

@@ -27,6 +27,8 @@ export class Navigation {
   #sites: SiteLayout[] = [];
   /** Undefined while the user drags, and afterwards. */
   #destination: "tour" | { siteName: string } | Pose | undefined;
+  /** While it is set, the camera follows it instead of going to the destination. It is in the shared space. */
+  leaderPose: Pose | undefined;
   #isFirstPose = true;
   /** The camera and the stages are then reflected in the plane x = 0. A pose in the address never is. */
   #isMirrored = false;
@@ -58,6 +60,18 @@ export class Navigation {
   getUnknownStageName(): string | undefined {
     const siteName = this.#getStageName();
     return siteName && !this.#findSite(siteName) ? siteName : undefined;
+  }
+
+  /** The present pose, in the shared space. */
+  getPose(): Pose {
+    return this.#mirrorPose({ position: this.camera.position.clone(), target: this.#controls.target.clone() });
+  }
+
+  /** Of the stage that is nearest to `point`, which is in the shared space. */
+  getFloorHeight(point: THREE.Vector3): number {
+    const { position } = this.#mirrorPose({ position: point, target: point });
+    const stages = this.#sites.map(({ stage }) => new THREE.Vector3(...stage));
+    return stages.sort((left, right) => left.distanceTo(position) - right.distanceTo(position))[0]?.y ?? 0;
   }
 
   /** Ends the tour or a drag at the present pose, to which `advance` returns from then on. */
@@ -95,7 +109,7 @@ export class Navigation {
 
   advance(elapsedSeconds: number): void {
     this.#tourAngle += TOUR_RADIANS_PER_SECOND * elapsedSeconds;
-    const destination = this.#getDestinationPose();
+    const destination = this.leaderPose ? this.#mirrorPose(this.leaderPose) : this.#getDestinationPose();
     if (destination) {
       const blend = this.#isFirstPose ? 1 : 1 - Math.exp(-elapsedSeconds / FLIGHT_TIME_CONSTANT_SECONDS);
       this.#isFirstPose = false;
@@ -107,6 +121,10 @@ export class Navigation {
     this.#controls.update();
     this.#clampToFloor(this.camera.position);
     this.camera.lookAt(this.#controls.target);
+  }
+
+  #mirrorPose(pose: Pose): Pose {
+    return this.#isMirrored ? reflectPose(pose) : pose;
   }
 
   #clampToFloor(position: THREE.Vector3): void {
@@ -153,7 +171,7 @@ export class Navigation {
 
   #saveAddress(): void {
     const stage = this.#getStageName();
-    const pose = this.#isMirrored ? reflectPose(this.#getSteeredPose()) : this.#getSteeredPose();
+    const pose = this.#mirrorPose(this.#getSteeredPose());
     setParameters({
       stage,
       view: stage || this.#destination === "tour" ? undefined : formatPose(pose),

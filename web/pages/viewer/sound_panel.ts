@@ -1,5 +1,5 @@
 // The Sound button, and a checkbox with a level meter for each audio track. Those of the viewer's own site start muted,
-// apart from music, since a loudspeaker would feed them back into their microphone. The address holds each departure
+// apart from music and a director's voice, since a loudspeaker would feed them back into their microphone. The address holds each departure
 // from that.
 import type { SiteLayout, TrackInfo, TrackMessage, ViewerStatus } from "viewcast";
 import { createElement, getElement, setText } from "../dom.js";
@@ -77,7 +77,7 @@ export class SoundPanel {
       allTracks.filter(({ format }) => ["opus", "music"].includes(format)).map((info) => [info.track, info]),
     );
     for (const { track, format } of tracks.values()) {
-      if (!this.#rows.has(track)) this.#addRow(track, format === "opus" && isOwn(track));
+      if (!this.#rows.has(track)) this.#addRow(track, format === "opus" && isOwn(track) && !track.endsWith("/page-voice"));
     }
     for (const [track, row] of this.#rows) {
       setText(row.state, describeTrack(row, tracks.get(track), this.#isRunning()));

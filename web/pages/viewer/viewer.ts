@@ -5,6 +5,8 @@ import { isGuestToken, keepTokenOnDevice, loadToken } from "../token.js";
 import { describeExpiry, type Access } from "./access.js";
 import { formatAddress, getParameter, setParameters } from "./address.js";
 import { Connection } from "./connection.js";
+import { DirectorPanel } from "./director_panel.js";
+import { DirectorView } from "./director_view.js";
 import { Headset } from "./headset.js";
 import { Navigation } from "./navigation.js";
 import {
@@ -15,6 +17,7 @@ import {
   describeUnplacedSite,
   POSE_REMEDY,
 } from "./notices.js";
+import { publisher } from "./page_publisher.js";
 import { renderPanel } from "./panel.js";
 import { Picture } from "./picture.js";
 import { RankingCone } from "./ranking_cone.js";
@@ -32,6 +35,7 @@ const VIEWPOINT_INTERVAL_MS = 1000 / 30;
 const MAX_LAYER_JOIN_MS = 3000;
 
 const isWallDisplay = getParameter("panels") === "none";
+const followsDirector = isWallDisplay && getParameter("follow") !== "off";
 const streamCountInput = getElement("stream-count") as HTMLInputElement;
 
 function setUpWallDisplay(): void {
@@ -54,7 +58,9 @@ class ViewerPage {
   readonly #cone = new RankingCone();
   readonly #notice = new DelayedText("notice", MAX_FAILOVER_MS);
   readonly #coarseNotice = new DelayedText("coarse-notice", MAX_LAYER_JOIN_MS);
-  readonly #sound = new SoundPanel((request) => this.#connection.sendRequest(request));
+  readonly #directorView = new DirectorView();
+  readonly #directorPanel = isWallDisplay ? undefined : new DirectorPanel(this.#picture, this.#navigation, this.#directorView);
+  readonly #sound = new SoundPanel((request) => this.#connection.sendRequest("subscriptions" in request ? { subscriptions: [...request.subscriptions, ...this.#directorView.trackNames] } : request));
   readonly #connection: Connection;
   #access: Access = { state: "accepted" };
   #isStreamCountEdited = false;
@@ -67,7 +73,7 @@ class ViewerPage {
   #placedImages = new Map<string, PlacedImage>();
 
   constructor() {
-    this.#picture.space.add(this.#stages, this.#surfaces);
+    this.#picture.space.add(this.#stages, this.#surfaces, this.#directorView);
     this.#picture.onAdvance = (elapsedSeconds) => this.#navigation.advance(elapsedSeconds);
     this.#picture.onRender = () => {
       this.#surfaces.detail = this.#picture.throttle.detail;
@@ -98,7 +104,11 @@ class ViewerPage {
         showNotice("Connecting");
       },
     });
-    setInterval(() => this.#sendViewpoint(), VIEWPOINT_INTERVAL_MS);
+    setInterval(() => {
+      const leaderPose = this.#directorView.updateState();
+      if (followsDirector) this.#navigation.leaderPose = leaderPose;
+      this.#sendViewpoint();
+    }, VIEWPOINT_INTERVAL_MS);
     document.addEventListener("visibilitychange", () => this.#sendViewpoint());
   }
 
@@ -190,9 +200,13 @@ class ViewerPage {
       showNotice(this.#describeRejection() ?? (isUnreachable ? unreachableText : getErrorMessage(report.error)));
     } else if ("status" in report) {
       this.#refreshPage(report.sites, report.status);
-      this.#sound.updateTracks(report.tracks, report.status, report.sites);
+      if (!isWallDisplay) publisher.updateStatus(report.status);
+      this.#directorView.updateTracks(report.tracks);
+      const tracks = this.#directorPanel?.updateTracks(report.tracks, report.status.siteName) ?? report.tracks;
+      this.#sound.updateTracks(tracks, report.status, report.sites);
     } else if ("trackMessage" in report) {
       this.#sound.playMessage(report.trackMessage);
+      this.#directorView.receiveMessage(report.trackMessage);
     } else {
       this.#view.applyEvent(report.event, report.pollTimeMs, report.payloadSize, report.timeline);
       if (report.event.type === "stream_status") this.#showImages();

@@ -31,6 +31,7 @@ interface CoreExports {
   recordSuspension(nowMs: number): void;
   receiveMessage(nowMs: number, socketId: number): void;
   reportServers(): void;
+  hasEdges(): number;
   getSiteName(): Pointer;
   advance(nowMs: number): number;
   setRanking(nowMs: number): Pointer;

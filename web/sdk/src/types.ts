@@ -182,6 +182,8 @@ export type DropCause =
 export interface ViewerStatus {
   siteName: string;
   deadlineMs: number;
+  /** False if the servers are edges. */
+  hasGateways: boolean;
   /** The connected gateways, by rising index. */
   gateways: { index: number; url: string; isActive: boolean }[];
   /** Frames that reached the library and were not delivered. */

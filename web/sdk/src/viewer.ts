@@ -128,6 +128,7 @@ export class Viewer {
     return {
       siteName: this.#siteName ?? "",
       deadlineMs: this.#core.exports.getDeadlineMs(),
+      hasGateways: this.#core.exports.hasEdges() === 0,
       gateways: gateways.sort((left, right) => left.index - right.index),
       dropCounts: this.#core.getDropCounts(),
     };

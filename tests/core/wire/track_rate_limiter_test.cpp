@@ -1,4 +1,4 @@
-#include "sdk/client/track_rate_limiter.h"
+#include "core/wire/track_rate_limiter.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "sdk/client/track_history.h"
+#include "core/wire/data_history.h"
 
 #include <algorithm>
 
@@ -6,7 +6,7 @@
 
 namespace viewcast {
 
-void TrackHistory::add_packet(const DataPacket& packet) {
+void DataHistory::add_packet(const DataPacket& packet) {
   log_.add_packet(packet);
   if (packet.fragment_index > 0) return;
   VIEWCAST_ASSERT(packet.sequence == end_sequence_);
@@ -21,7 +21,7 @@ void TrackHistory::add_packet(const DataPacket& packet) {
   spans_.back().last_capture_time = packet.capture_time;
 }
 
-std::vector<DataRepair> TrackHistory::answer_request(TimePoint now, DataRepairRequest request) const {
+std::vector<DataRepair> DataHistory::answer_request(TimePoint now, DataRepairRequest request) const {
   std::vector<DataRepair> answers = log_.answer_request(now, request);
   if (request.subscription_age) {
     const auto span = std::ranges::lower_bound(spans_, now - *request.subscription_age, {}, &Span::last_capture_time);

@@ -10,7 +10,7 @@
 
 namespace viewcast {
 
-class TrackHistory {
+class DataHistory {
  public:
   // Call it for every fragment of every message, in order.
   void add_packet(const DataPacket& packet);

@@ -1,0 +1,117 @@
+#include "core/data_tracks/page_tracks.h"
+
+#include <gmock/gmock.h>
+
+#include "core/data_tracks/data_track_service.h"
+#include "core/gateway/gateway_network.h"
+#include "core/privacy/air_switch.h"
+
+namespace viewcast::gateway_test {
+namespace {
+
+using testing::HasSubstr;
+
+// Site 0 has two gateways, and site 1 a subscriber of all its tracks.
+class PageTracksTest : public testing::Test {
+ protected:
+  PageTracksTest() {
+    for (const uint16_t index : {0, 1}) {
+      GatewayConfig config = make_config(0, index, 2);
+      config.peers = {{make_site_name(1), {make_address(1, 0)}}};
+      gateways_.push_back(&network_.start_gateway(0, config));
+    }
+    subscriber_ =
+        &network_.connect_peer(network_.start_gateway(1, make_config(1)), {Role::kViewer, "site1", 0, "wall"});
+    subscriber_->transport.set_heartbeat_interval(subscriber_->gateway, kClientHeartbeatInterval);
+    subscriber_->send_state(Topic::kDataRequest, DataRequest{.patterns = {{.name = "*"}}});
+    network_.run_for(4s);
+    if (gateways_[1]->gateway.is_active()) std::swap(gateways_[0], gateways_[1]);
+    for (GatewayNode* node : gateways_) send_request(*node, "page-view", std::nullopt);
+    network_.run_for(1s);
+  }
+
+  static PageResponse send_request(GatewayNode& node, const std::string& track_name, std::optional<size_t> payload_size,
+                                   uint64_t session_id = 1) {
+    PageRequest request{.track_name = track_name, .capture_time = node.get_time()};
+    if (payload_size) request.payload = ByteVector(*payload_size);
+    return node.gateway.get_data_tracks().receive_page_request(node.get_time(), session_id, request);
+  }
+
+  // Publishes one message, and returns the bytes that have reached the other site.
+  size_t deliver_message(GatewayNode& node, size_t payload_size = 10) {
+    subscriber_->data_packets.clear();
+    EXPECT_EQ(send_request(node, "page-view", payload_size).outcome, PageOutcome::kAccepted);
+    network_.run_for(300ms);
+    size_t size = 0;
+    for (const ByteVector& bytes : subscriber_->data_packets) {
+      const DataPacket packet = parse_data_packet(bytes).value();
+      if (packet.sequence != 0) size += packet.payload.size();
+    }
+    return size;
+  }
+
+  [[nodiscard]] size_t count_listed_tracks() const {
+    return subscriber_->find_message<DataCatalog>(Topic::kDataCatalog).value().routes.size();
+  }
+
+  GatewayNetwork network_;
+  std::vector<GatewayNode*> gateways_;  // The active one is first.
+  ScriptedPeer* subscriber_ = nullptr;
+};
+
+TEST_F(PageTracksTest, OnlyTheServingGatewayPublishes) {
+  EXPECT_EQ(deliver_message(*gateways_[0], 2000), 2000);
+  EXPECT_EQ(send_request(*gateways_[1], "page-view", 10).outcome, PageOutcome::kNotServing);
+  network_.kill_node(*gateways_[0]);
+  network_.run_for(1s);
+  EXPECT_EQ(deliver_message(*gateways_[1]), 10);
+}
+
+TEST_F(PageTracksTest, AMessageStaysInsideWhileTheSiteIsOffTheAir) {
+  AirSwitch& air_switch = gateways_[0]->gateway.get_air_switch();
+  air_switch.apply_command(gateways_[0]->get_time(), /*is_off_air=*/true, {});
+  EXPECT_EQ(deliver_message(*gateways_[0]), 0);
+  air_switch.apply_command(gateways_[0]->get_time(), /*is_off_air=*/false, {});
+  network_.run_for(1s);
+  EXPECT_EQ(deliver_message(*gateways_[0]), 10);
+
+  const DataPacket packet = subscriber_->find_message<DataPacket>(Topic::kDataPacket).value();
+  const DataRepairRequest request{.track = packet.track, .epoch = packet.epoch, .messages = {{.sequence = 1}}};
+  subscriber_->transport.send_event(subscriber_->get_time(), subscriber_->gateway, Topic::kDataRepairRequest,
+                                    encode_message(request));
+  network_.run_for(300ms);
+  EXPECT_EQ(parse_repair(subscriber_->messages.at(Topic::kDataRepair)).value().gap.value().reason,
+            DataGapReason::kWithheld);
+}
+
+TEST_F(PageTracksTest, RefusesOtherNamesAnExcessiveRateAndASecondPage) {
+  GatewayNode& node = *gateways_[0];
+  EXPECT_THAT(send_request(node, "dancers", 12).error, HasSubstr("cannot publish the track dancers"));
+  EXPECT_EQ(send_request(node, "page-view", 10).outcome, PageOutcome::kAccepted);
+  EXPECT_THAT(send_request(node, "page-view", 10, 2).error, HasSubstr("another page"));
+  network_.run_for(1100ms);
+  EXPECT_EQ(send_request(node, "page-view", 8000, 2).outcome, PageOutcome::kAccepted);
+  EXPECT_THAT(send_request(node, "page-view", 10, 2).error, HasSubstr("exceeds"));
+  for (const uint64_t session_id : {1, 2})
+    EXPECT_EQ(send_request(node, "page-take", 10, session_id).outcome, PageOutcome::kAccepted);
+}
+
+TEST_F(PageTracksTest, ATrackEndsAfterItsLastSession) {
+  EXPECT_EQ(count_listed_tracks(), 1);
+  gateways_[0]->gateway.get_data_tracks().close_page_session(gateways_[0]->get_time(), 1);
+  network_.run_for(7s);
+  EXPECT_EQ(count_listed_tracks(), 0);
+}
+
+TEST(PageRequest, RejectsALargePayloadAnInvalidNameAndANegativeError) {
+  const auto is_valid = [](const PageRequest& request) {
+    return parse_page_request(encode_message(request)).has_value();
+  };
+  EXPECT_TRUE(is_valid({.track_name = "page-view", .payload = ByteVector(kMaxDataMessageSize)}));
+  EXPECT_FALSE(is_valid({.track_name = "page-view", .payload = ByteVector(kMaxDataMessageSize + 1)}));
+  EXPECT_FALSE(is_valid({.track_name = "\xff"}));
+  EXPECT_FALSE(is_valid({.track_name = "page-view", .clock_error = -1ms}));
+}
+
+}  // namespace
+}  // namespace viewcast::gateway_test
