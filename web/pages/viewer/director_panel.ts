@@ -72,7 +72,9 @@ export class DirectorPanel {
   }
 
   #sendMessage(trackName: string, payload: Uint8Array, captureTimeMs: number): void {
-    publisher.sendMessage(trackName, payload, captureTimeMs).catch((error) => this.#showError("Not sent", error));
+    publisher
+      .sendMessage(trackName, payload, captureTimeMs)
+      .catch((error: unknown) => this.#showError("Not sent", error));
   }
 
   async #setTalking(isOn: boolean): Promise<void> {
@@ -114,7 +116,10 @@ export class DirectorPanel {
       const position = new THREE.Vector2((2 * (clientX - left)) / width - 1, 1 - (2 * (clientY - top)) / height);
       raycaster.setFromCamera(position, this.picture.camera);
       const floorHeight = this.navigation.getFloorHeight(this.navigation.getPose().target);
-      const point = raycaster.ray.intersectPlane(new THREE.Plane(THREE.Object3D.DEFAULT_UP, -floorHeight), new THREE.Vector3());
+      const point = raycaster.ray.intersectPlane(
+        new THREE.Plane(THREE.Object3D.DEFAULT_UP, -floorHeight),
+        new THREE.Vector3(),
+      );
       if (point) this.view.ownState.pointer = point.multiply(this.picture.space.scale);
     });
   }

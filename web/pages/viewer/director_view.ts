@@ -53,7 +53,12 @@ export class DirectorView extends THREE.Group {
 
   constructor() {
     super();
-    const material = new THREE.MeshBasicMaterial({ color: POINTER_COLOR, depthTest: false, transparent: true, fog: false });
+    const material = new THREE.MeshBasicMaterial({
+      color: POINTER_COLOR,
+      depthTest: false,
+      transparent: true,
+      fog: false,
+    });
     const ring = new THREE.TorusGeometry(0.3, 0.03).rotateX(Math.PI / 2);
     const beam = new THREE.CylinderGeometry(0.02, 0.02, POINTER_HEIGHT).translate(0, POINTER_HEIGHT / 2, 0);
     this.add(new THREE.Mesh(ring, material), new THREE.Mesh(beam, material));

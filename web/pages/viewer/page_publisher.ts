@@ -34,7 +34,8 @@ class PagePublisher extends EventTarget {
       this.#isInUse = true;
       this.#refreshSockets();
     };
-    for (const type of ["pointerover", "focusin"]) document.getElementById("controls")?.addEventListener(type, startUse);
+    for (const type of ["pointerover", "focusin"])
+      document.getElementById("controls")?.addEventListener(type, startUse);
   }
 
   /** Call it with each status of the viewer. */

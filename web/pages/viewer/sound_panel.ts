@@ -77,7 +77,8 @@ export class SoundPanel {
       allTracks.filter(({ format }) => ["opus", "music"].includes(format)).map((info) => [info.track, info]),
     );
     for (const { track, format } of tracks.values()) {
-      if (!this.#rows.has(track)) this.#addRow(track, format === "opus" && isOwn(track) && !track.endsWith("/page-voice"));
+      if (!this.#rows.has(track))
+        this.#addRow(track, format === "opus" && isOwn(track) && !track.endsWith("/page-voice"));
     }
     for (const [track, row] of this.#rows) {
       setText(row.state, describeTrack(row, tracks.get(track), this.#isRunning()));

@@ -59,8 +59,16 @@ class ViewerPage {
   readonly #notice = new DelayedText("notice", MAX_FAILOVER_MS);
   readonly #coarseNotice = new DelayedText("coarse-notice", MAX_LAYER_JOIN_MS);
   readonly #directorView = new DirectorView();
-  readonly #directorPanel = isWallDisplay ? undefined : new DirectorPanel(this.#picture, this.#navigation, this.#directorView);
-  readonly #sound = new SoundPanel((request) => this.#connection.sendRequest("subscriptions" in request ? { subscriptions: [...request.subscriptions, ...this.#directorView.trackNames] } : request));
+  readonly #directorPanel = isWallDisplay
+    ? undefined
+    : new DirectorPanel(this.#picture, this.#navigation, this.#directorView);
+  readonly #sound = new SoundPanel((request) =>
+    this.#connection.sendRequest(
+      "subscriptions" in request
+        ? { subscriptions: [...request.subscriptions, ...this.#directorView.trackNames] }
+        : request,
+    ),
+  );
   readonly #connection: Connection;
   #access: Access = { state: "accepted" };
   #isStreamCountEdited = false;

@@ -1,0 +1,144 @@
+// A director's page reaches a wall display and a loudspeaker at two other sites, also after her gateway has crashed.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Page } from "playwright-core";
+import { readMiddleRow } from "./canvas_pixels.js";
+import { DelayedSpace, SITE_TOKEN } from "./delayed_space.js";
+import { IS_FIREFOX, launchBrowser, openPage, waitUntil } from "./harness.js";
+
+// Chromium's fake microphone beeps twice a second.
+const CHROMIUM_ARGUMENTS = [
+  "--use-fake-device-for-media-stream",
+  "--use-fake-ui-for-media-stream",
+  "--autoplay-policy=no-user-gesture-required",
+];
+const WALL_POSITION = [0, 1.5, 6];
+
+declare const observed: { eye?: number[]; microphone?: MediaStreamTrack };
+
+// Runs in the page. Records the position by which the page ranks its streams, and its microphone.
+function observePage(): void {
+  Object.assign(globalThis, { observed: {} });
+  globalThis.Worker = class extends Worker {
+    override postMessage(request: { viewpoint?: { position: number[] } }, options?: object): void {
+      if (request.viewpoint) observed.eye = request.viewpoint.position;
+      super.postMessage(request, options);
+    }
+  };
+  const getUserMedia = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);
+  navigator.mediaDevices.getUserMedia = async (constraints) => {
+    const stream = await getUserMedia(constraints);
+    observed.microphone = stream.getAudioTracks()[0];
+    return stream;
+  };
+}
+
+// Runs in the page. Returns whether the gateway accepts a socket for publishing.
+function openPublisherSocket(token: string): Promise<boolean> {
+  const socket = new WebSocket(`ws://${location.host}/api/publisher`, ["viewcast", `bearer.${token}`]);
+  return new Promise((resolve) => {
+    socket.onopen = () => resolve(true);
+    socket.onerror = () => resolve(false);
+  });
+}
+
+async function waitForEye(page: Page, expected: number[]): Promise<void> {
+  await waitUntil(`the eye is at ${expected.join()}`, async () => {
+    const eye = await page.evaluate(() => observed.eye);
+    return eye?.every((value, index) => Math.abs(value - (expected[index] ?? NaN)) < 0.05) ?? false;
+  });
+}
+
+/** Waits until the pointer's beam crosses the middle row between the two fractions of the width, or is absent. */
+async function waitForPointer(page: Page, range: [number, number] | undefined): Promise<void> {
+  await waitUntil(`the pointer is at ${String(range)}`, async () => {
+    const row = await page.evaluate(readMiddleRow);
+    const index = row.findIndex(([red = 0, green = 0, blue = 0]) => red > 200 && green < 100 && blue > 160);
+    return range ? index > range[0] * row.length && index < range[1] * row.length : index < 0;
+  });
+}
+
+void test("a director talks, points and leads, and a guest cannot", { skip: IS_FIREFOX }, async (context) => {
+  const space = new DelayedSpace(context);
+  await space.startSites(context);
+  const [home, away] = [await space.findActiveGateway("home"), await space.findActiveGateway("away")];
+  const issueToken = (name: string, options: string) => {
+    space.runCommand(`credential issue space viewer home/${name} ${options}`);
+    return (
+      space.runCommand(`credential link space/credentials/home/viewer-${name}.pem ${home.url}`).trim().split("=")[1] ??
+      ""
+    );
+  };
+  const [directorToken, guestToken] = [issueToken("anna", "--director"), issueToken("critic", "--expires 1h")];
+  const runAirCommand = (setting: string) =>
+    space.runCommand(`air ${setting} http://${home.host}:7480 --token-file token`);
+
+  const browser = await launchBrowser({}, CHROMIUM_ARGUMENTS);
+  context.after(() => browser.close());
+  const errors: string[] = [];
+  const openUrl = async (url: string) => {
+    const page = await openPage(browser);
+    page.on("pageerror", (error) => errors.push(error.message));
+    await page.addInitScript(observePage);
+    await page.goto(url);
+    return page;
+  };
+
+  const guest = await openUrl(`${home.url}/?panels=details#token=${guestToken}`);
+  await guest.locator("#ranking li", { hasText: "granted" }).waitFor();
+  assert.equal(await guest.getByRole("button", { name: "Talk" }).count(), 0);
+  assert.equal(await guest.evaluate(openPublisherSocket, guestToken), false);
+  assert.equal(await guest.evaluate(openPublisherSocket, directorToken), true);
+  await guest.close();
+
+  const wall = await openUrl(
+    `${away.url}/?panels=none&sound=on&view=${WALL_POSITION.join()},0,1,0#token=${SITE_TOKEN}`,
+  );
+  const director = await openUrl(`${home.url}/?panels=details&view=0,2,4,0,1,0#token=${directorToken}`);
+  const pressButton = (name: string) => director.getByRole("button", { name }).click();
+  let peakSample = 0;
+  space
+    .startViewcast(
+      `audio receive ${space.formatGatewayOptions("far")} --credential space/credentials/far/viewer-page.pem --track */page-voice --output -`,
+    )
+    .stdout?.on("data", (bytes: Buffer) => {
+      for (let offset = 0; offset + 1 < bytes.length; offset += 2)
+        peakSample = Math.max(peakSample, bytes.readInt16LE(offset));
+    });
+  const waitForVoice = () => {
+    peakSample = 0;
+    return waitUntil("the far site hears the director", () => Promise.resolve(peakSample > 1000));
+  };
+
+  await waitForEye(wall, WALL_POSITION);
+  await pressButton("Lead walls");
+  await waitForEye(wall, [0, 2, 4]);
+  await pressButton("Point");
+  await waitForPointer(wall, [0.48, 0.52]);
+  await director.locator("#picture").click({ position: { x: 120, y: 330 } });
+  await waitForPointer(wall, [0.1, 0.45]);
+  await pressButton("Talk");
+  await waitForVoice();
+  await wall.locator("#tracks label", { hasText: /page-voice.*playing/ }).waitFor({ state: "attached" });
+  assert.equal(await director.evaluate(() => observed.microphone?.getSettings().echoCancellation), true);
+  assert.equal(await director.locator("#tracks label").count(), 0, "she does not hear herself");
+
+  await director.locator("#ranking li", { hasText: "granted" }).waitFor();
+  runAirCommand("off");
+  await director.locator("#ranking li", { hasText: "off the air" }).waitFor();
+  await director.getByText("so only home gets what you send").waitFor();
+  await waitForEye(wall, WALL_POSITION);
+  runAirCommand("on");
+  await waitForEye(wall, [0, 2, 4]);
+
+  (await space.findActiveGateway("home")).process?.kill("SIGKILL");
+  for (let count = 0; count < 4; ++count) await director.keyboard.press("d");
+  await waitForEye(wall, [1, 2, 4]);
+  await waitForVoice();
+  await pressButton("Point");
+  await waitForPointer(wall, undefined);
+
+  space.runCommand("credential revoke space viewer home/anna");
+  await waitForEye(wall, WALL_POSITION);
+  assert.deepEqual(errors, []);
+});
