@@ -1,5 +1,10 @@
 // Publishes the cameras of one studio, with payloads that audience_load verifies, until it is terminated.
+#include <fmt/format.h>
+#include "core/base/xxhash.h"
+
 #include <CLI/CLI.hpp>
+#include <filesystem>
+#include <fstream>
 #include <thread>
 
 #include "frame_pattern.h"
@@ -13,7 +18,23 @@ struct SourceOptions {
   std::vector<std::string> credential_paths;  // By camera index.
   uint16_t studio_index = 0;
   std::vector<uint32_t> layer_sizes;
+  std::filesystem::path history_directory;  // Empty if no histories are written.
+  int64_t origin_us = 0;                    // Time 0 of the histories.
 };
+
+std::string format_frame(const std::string& stream_name, int64_t capture_us,
+                         const std::vector<std::vector<uint8_t>>& payloads) {
+  std::vector<std::string> layers;
+  layers.reserve(payloads.size());
+  for (const std::vector<uint8_t>& payload : payloads) {
+    layers.push_back(fmt::format(R"("digest":"{:016x}","size":{},"keyframe":true)",
+                                 XXH3_64bits(payload.data(), payload.size()), payload.size()));
+  }
+  const std::string upper_layers =
+      layers.size() > 1 ? fmt::format("{{{}}}", fmt::join(layers.begin() + 1, layers.end(), "},{")) : "";
+  return fmt::format(R"({{"event":"frame","stream":"{}","capture_us":{},{},"upper_layers":[{}]}})", stream_name,
+                     capture_us, layers.front(), upper_layers);
+}
 
 [[noreturn]] void publish_camera(const SourceOptions& options, uint8_t camera_index) {
   const size_t layer_count = options.layer_sizes.size();
@@ -24,6 +45,10 @@ struct SourceOptions {
                       viewcast_publisher_options{.layer_utilities = utilities.data(), .layer_count = layer_count});
   std::vector<std::vector<uint8_t>> payloads(layer_count);
   std::vector<viewcast_layer> layers(layer_count);
+  const std::string stream_name = fmt::format("studio{}/{}", options.studio_index, camera_index);
+  std::ofstream history;
+  if (!options.history_directory.empty())
+    history.open(options.history_directory / fmt::format("studio{}-{}.jsonl", options.studio_index, camera_index));
   while (true) {
     // The capture time is the tick itself, as with a triggered camera.
     const int64_t tick_us = publisher.take_tick_us();
@@ -33,6 +58,8 @@ struct SourceOptions {
           {tick_us, options.layer_sizes[index], options.studio_index, camera_index, static_cast<uint8_t>(index)});
       layers[index] = {payloads[index].data(), payloads[index].size(), true};
     }
+    if (history.is_open())
+      history << format_frame(stream_name, tick_us - options.origin_us, payloads) << '\n' << std::flush;
     publisher.publish_frame({.payload = layers[0].payload,
                              .payload_size = layers[0].payload_size,
                              .capture_time_us = tick_us,
@@ -55,6 +82,8 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   application.add_option("--layer-sizes", options.layer_sizes, "In bytes")
       ->required()
       ->check(CLI::Range(sizeof(viewcast::PayloadLabel), viewcast::kMaxPatternSize));
+  application.add_option("--history-directory", options.history_directory)->check(CLI::ExistingDirectory);
+  application.add_option("--origin-us", options.origin_us, "Time 0 of the histories, on CLOCK_MONOTONIC");
   CLI11_PARSE(application, argument_count, arguments);
   std::vector<std::jthread> threads;
   threads.reserve(options.credential_paths.size());

@@ -3,7 +3,6 @@
 #include <malloc.h>
 #include <sys/epoll.h>
 
-#include <numeric>
 #include <span>
 #include <thread>
 
@@ -64,15 +63,12 @@ void DurationHistogram::add_histogram(const DurationHistogram& other) {
   std::ranges::transform(counts_, other.counts_, counts_.begin(), std::plus());
 }
 
-nlohmann::json DurationHistogram::format_summary() const {
-  std::vector<uint64_t> totals(counts_.size());
-  std::partial_sum(counts_.begin(), counts_.end(), totals.begin());
-  nlohmann::json summary = {{"count", totals.back()}};
-  if (totals.back() == 0) return summary;
-  for (const auto& [name, percent] : {std::pair("p50", 50), {"p95", 95}, {"p99", 99}, {"max", 100}}) {
-    summary[name] = std::ranges::lower_bound(totals, ((totals.back() * percent) + 99) / 100) - totals.begin();
+nlohmann::json DurationHistogram::format_counts() const {
+  nlohmann::json counts = nlohmann::json::object();
+  for (size_t index = 0; index < counts_.size(); ++index) {
+    if (counts_[index] > 0) counts[std::to_string(index)] = counts_[index];
   }
-  return summary;
+  return counts;
 }
 
 }  // namespace viewcast

@@ -59,8 +59,8 @@ class DurationHistogram {
  public:
   void add_sample(Duration duration);
   void add_histogram(const DurationHistogram& other);
-  // The count, p50, p95, p99 and the maximum, in milliseconds.
-  [[nodiscard]] nlohmann::json format_summary() const;
+  // An object with the count of each number of milliseconds that occurred.
+  [[nodiscard]] nlohmann::json format_counts() const;
 
  private:
   std::vector<uint64_t> counts_ = std::vector<uint64_t>(60'000);

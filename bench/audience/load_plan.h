@@ -1,6 +1,7 @@
 // What the spectators of a run do, and what they record.
 #pragma once
 
+#include <filesystem>
 #include <map>
 #include <string>
 
@@ -29,9 +30,11 @@ struct LoadPlan {
   TimePoint window_end_time;
   // In the second from this time on, three quarters of the spectators move to the least popular studio.
   TimePoint switch_time = kNever;
+  std::filesystem::path history_directory;  // Empty if no histories are written.
+  TimePoint origin_time;                    // Time 0 of the histories.
 };
 
-// Of one thread's spectators.
+// Of one process's spectators.
 struct LoadRecord {
   std::map<std::string, uint64_t> counts;      // Of rare events, by name.
   std::map<std::string, uint64_t> violations;  // By promise.

@@ -96,7 +96,7 @@ nlohmann::json run_load(const PeerOptions& options) {
   return {{"frame_share",
            static_cast<double>(total.message_count) / static_cast<double>(published_count * options.subscriber_count)},
           {"payload_bytes", total.message_count * options.message_size},
-          {"latency_ms", total.latency.format_summary()},
+          {"latency_ms", total.latency.format_counts()},
           {"closed_count", total.closed_count},
           {"violations", {{"integrity", total.violation_count}}}};
 }

@@ -2,37 +2,39 @@
 """Loads real edges, or nginx with Nchan, with browsers over TLS in a private network namespace. Prints a JSON summary.
 
 30% of the spectators join first, and the others in a burst. A window of measurement follows, with the optional fault
-or mass switch after its first third. The exit code is 1 if a promise was violated. docs/performance.md has results.
+or mass switch after its first third. The exit code is 1 if a promise was violated. docs/public-show.md has results.
 """
 
 import argparse
+import itertools
 import json
 import os
 import resource
-import signal
 import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
+from faults import FAULT_SIGNALS, FAULT_TARGETS, apply_fault
+from histories import make_scenario, write_run_directories
 from show import (
     FIRST_EDGE_HTTP_PORT,
     FRAMES_PER_SECOND,
     Processes,
     Show,
     ShowPlan,
-    count_cores,
     format_own_cores,
+    list_cores,
     read_cpu_seconds,
     sleep_until,
 )
 
 Summary = dict[str, Any]
 
-FAULT_SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "drain": signal.SIGTERM}
 NCHAN_CONFIGURATION = """
 load_module /usr/lib/nginx/modules/ngx_nchan_module.so;
 daemon off;
@@ -77,7 +79,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--window-s", type=float, default=12)
     parser.add_argument("--switch", action="store_true", help="75%% of the spectators change studio within 1 s")
     parser.add_argument("--fault", choices=FAULT_SIGNALS)
-    parser.add_argument("--fault-depth", type=int, default=1, help="the fault hits an edge at this depth of the tree")
+    parser.add_argument("--fault-target", choices=FAULT_TARGETS, default="edge")
+    parser.add_argument("--edges-per-site", type=int, default=1)
+    parser.add_argument("--history-directory", type=Path, help="gets the clients' records as run directories shard*/")
     parser.add_argument("--profile", type=Path, help="the output of `perf record` for the first edge in the window")
     parser.add_argument("--output-directory", type=Path, help="keeps the logs; it must not exist")
     parser.add_argument("--in-namespace", action="store_true", help=argparse.SUPPRESS)
@@ -94,6 +98,40 @@ def read_summary(process: subprocess.Popen[str]) -> Summary:
         raise RuntimeError(f"{process.args!r} exited with {process.returncode}; --output-directory keeps its log")
     summary: Summary = json.loads(output)
     return summary
+
+
+def summarize_histogram(counts: Counter[str]) -> Summary:
+    """`counts` has the number of samples for each number of milliseconds."""
+    values = sorted(map(int, counts))
+    totals = list(itertools.accumulate(counts[str(value)] for value in values))
+    shares = {"p50": 0.5, "p95": 0.95, "p99": 0.99, "max": 1} if values else {}
+    return {"count": counts.total()} | {
+        name: next(value for value, total in zip(values, totals, strict=True) if total >= share * totals[-1])
+        for name, share in shares.items()
+    }
+
+
+def summarize_shards(arguments: argparse.Namespace, shards: Sequence[Summary]) -> Summary:
+    def sum_counts(name: str) -> Counter[str]:
+        return sum((Counter(shard[name]) for shard in shards), Counter())
+
+    totals = sum_counts("totals")
+    spectator_seconds = arguments.spectator_count * arguments.window_s
+    expected_frame_count = spectator_seconds * FRAMES_PER_SECOND * arguments.ranking_length
+    return {
+        "frame_share": round(totals["frames"] / expected_frame_count, 4),
+        "whole_frame_share": round(totals["whole_frames"] / expected_frame_count, 4),
+        "payload_bytes": totals["payload_bytes"],
+        **{
+            f"{name}_per_s": round(totals[name] / spectator_seconds, 2)
+            for name in ("sound_messages", "received_messages", "sent_messages")
+        },
+        **{name: summarize_histogram(sum_counts(name)) for name in ("latency_ms", "join_ms", "longest_gap_ms")},
+        "counts": sum_counts("counts"),
+        "violations": dict(sum_counts("violations")),
+        "generator_busy_share": round(max(shard["busy_share"] for shard in shards), 2),
+        "generator_longest_turn_ms": max(shard["longest_turn_ms"] for shard in shards),
+    }
 
 
 def start_measurement(arguments: argparse.Namespace, processes: Processes, servers: Sequence[int]) -> float:
@@ -124,7 +162,7 @@ def run_nchan(arguments: argparse.Namespace, processes: Processes) -> Summary:
         arguments.load_cores,
         *[arguments.build_directory / "audience_peer_load", "--port", FIRST_EDGE_HTTP_PORT],
         *["--subscriber-count", arguments.spectator_count, "--message-size", message_size],
-        *["--thread-count", count_cores(arguments.load_cores)],
+        *["--thread-count", len(list_cores(arguments.load_cores))],
         *format_time_options(window_start=window_start, window_end=window_end),
     )
     sleep_until(window_start)
@@ -132,27 +170,37 @@ def run_nchan(arguments: argparse.Namespace, processes: Processes) -> Summary:
     sleep_until(window_end)
     cpu_seconds = read_cpu_seconds(nginx.pid) - start_cpu_seconds
     summary = read_summary(load)
+    summary["latency_ms"] = summarize_histogram(Counter(summary["latency_ms"]))
     add_efficiency(summary, cpu_seconds, arguments.window_s)
     return summary
 
 
-def start_spectators(arguments: argparse.Namespace, show: Show, tickets: str, times: dict[str, float]) -> None:
+def start_spectators(
+    arguments: argparse.Namespace, show: Show, tickets: str, times: dict[str, float]
+) -> list[subprocess.Popen[str]]:
     processes = show.processes
     (processes.directory / "tickets.txt").write_text(tickets)
-    processes.start_process(
-        "load",
-        arguments.load_cores,
-        *[arguments.build_directory / "audience_load", "--edge-urls", *show.edge_urls, "--tickets", "tickets.txt"],
-        *["--spectator-count", arguments.spectator_count, "--thread-count", count_cores(arguments.load_cores)],
-        *["--studio-count", arguments.studio_count, "--camera-count", arguments.camera_count],
-        *["--ranking-length", arguments.ranking_length, *(["--sound"] if arguments.sound else [])],
-        *format_time_options(**times),
-    )
+    cores = list_cores(arguments.load_cores)
+    history_directory = show.plan.history_directory
+    shards = [
+        processes.start_process(
+            f"load{index}",
+            str(core),
+            *[arguments.build_directory / "audience_load", "--edge-urls", *show.edge_urls, "--tickets", "tickets.txt"],
+            *["--spectator-count", arguments.spectator_count, "--shard-index", index, "--shard-count", len(cores)],
+            *["--studio-count", arguments.studio_count, "--camera-count", arguments.camera_count],
+            *["--ranking-length", arguments.ranking_length, *(["--sound"] if arguments.sound else [])],
+            *(["--history-directory", history_directory / f"shard{index}"] if history_directory else []),
+            *format_time_options(origin=show.origin_time_s, **times),
+        )
+        for index, core in enumerate(cores)
+    ]
     if arguments.chromium:
         script = Path(__file__).resolve().with_name("watch_in_chromium.mjs")
         window = [times["window_start"], times["window_end"], arguments.ranking_length]
         link = tickets.split()[-1]
         processes.start_process("chromium", arguments.studio_cores, "node", script, link, *window)
+    return shards
 
 
 def run_viewcast(arguments: argparse.Namespace, processes: Processes) -> Summary:
@@ -164,6 +212,8 @@ def run_viewcast(arguments: argparse.Namespace, processes: Processes) -> Summary
         arguments.studio_cores,
         arguments.sound,
         arguments.max_viewers,
+        arguments.edges_per_site,
+        arguments.history_directory and arguments.history_directory.resolve(),
     )
     show = Show(plan, arguments.build_directory, processes)
     show.start_show()
@@ -174,7 +224,7 @@ def run_viewcast(arguments: argparse.Namespace, processes: Processes) -> Summary
     times["window_start"] = times["burst_end"] + 2
     times["window_end"] = times["window_start"] + arguments.window_s
     event_time = times["window_start"] + arguments.window_s / 3
-    start_spectators(arguments, show, tickets, times | ({"switch": event_time} if arguments.switch else {}))
+    shards = start_spectators(arguments, show, tickets, times | ({"switch": event_time} if arguments.switch else {}))
 
     edges = [processes.processes[f"edge{index}"] for index in range(len(show.edge_urls))]
     sleep_until(times["window_start"] - 0.5)
@@ -183,14 +233,19 @@ def run_viewcast(arguments: argparse.Namespace, processes: Processes) -> Summary
     busy_shares = [round(share, 2) for share in show.read_metric(0, "busy_ratio")]
     sleep_until(times["window_start"])
     start_cpu_seconds = start_measurement(arguments, processes, [edge.pid for edge in edges])
+    events = []
     if arguments.fault:
         sleep_until(event_time)
-        edges[depths.index(arguments.fault_depth)].send_signal(FAULT_SIGNALS[arguments.fault])
+        fault_time = {"time_s": time.monotonic() - show.origin_time_s}
+        events = [event | fault_time for event in apply_fault(show, arguments.fault, arguments.fault_target)]
     sleep_until(times["window_end"])
     cpu_seconds = sum(read_cpu_seconds(edge.pid) for edge in edges) - start_cpu_seconds
     memory_mib = int(Path(f"/proc/{edges[0].pid}/statm").read_text().split()[1]) * resource.getpagesize() >> 20
 
-    summary = read_summary(processes.processes["load"])
+    summary = summarize_shards(arguments, [read_summary(shard) for shard in shards])
+    if plan.history_directory:
+        warmup_s, duration_s = (times[name] - show.origin_time_s for name in ("window_start", "window_end"))
+        write_run_directories(plan.history_directory, make_scenario(plan, warmup_s, duration_s, events))
     if not arguments.fault:  # The CPU time of a process that has ended is unknown.
         add_efficiency(summary, cpu_seconds, arguments.window_s)
     summary["edges"] = {"depths": depths, "viewers": viewer_counts, "busy_shares": busy_shares, "rss_mib": memory_mib}

@@ -1,5 +1,6 @@
-"""The processes of a show on loopback: studios, a relay site and edges, set up with `viewcast bundle`."""
+"""The processes of a show on loopback: studios, two relay sites and edges, set up with `viewcast bundle`."""
 
+import json
 import os
 import random
 import re
@@ -13,10 +14,12 @@ from pathlib import Path
 from typing import Self
 
 FRAMES_PER_SECOND = 15
-RELAY_PORT = 7400
+FIRST_RELAY_PORT = 7400
+RELAY_NAMES = ("relay0", "relay1")  # The edges' origins, in order of preference.
 FIRST_STUDIO_PORT = 7410
 FIRST_EDGE_PORT = 7500
 FIRST_EDGE_HTTP_PORT = 8500
+PLACEHOLDER_ADDRESS = "127.0.0.1:8499"
 
 
 @dataclass(frozen=True)
@@ -28,6 +31,14 @@ class ShowPlan:
     studio_cores: str
     has_sound: bool
     max_viewers: int
+    edges_per_site: int
+    history_directory: Path | None
+
+    def format_edge_site_name(self, edge_index: int) -> str:
+        return f"edges{edge_index // self.edges_per_site}"
+
+    def format_edge_bundle_path(self, edge_index: int) -> str:
+        return f"bundles/edges/{self.format_edge_site_name(edge_index)}-edge-{edge_index % self.edges_per_site}"
 
 
 def read_cpu_seconds(process_id: int) -> float:
@@ -81,6 +92,7 @@ class Show:
         self.build_directory = build_directory
         self.viewcast = build_directory / "viewcast"
         self.processes = processes
+        self.origin_time_s = time.monotonic()  # Time 0 of the histories.
         self.edge_urls = [f"https://127.0.0.1:{FIRST_EDGE_HTTP_PORT + index}" for index in range(len(plan.edge_cores))]
 
     def start_show(self) -> None:
@@ -95,10 +107,15 @@ class Show:
             path.write_text(path.read_text().replace("/var/lib/viewcast/", "").split("[http]")[0])
             name = path.parent.name.split("-")[0]
             self.processes.start_process(name, self.plan.studio_cores, self.viewcast, "gateway", path)
+        self.origin_time_s = time.monotonic()
         for index in range(self.plan.studio_count):
             self.start_sources(index)
         for index, cores in enumerate(self.plan.edge_cores):
-            path = directory / f"bundles/edges/edge{index}-edge-0/edge.toml"
+            path = directory / self.plan.format_edge_bundle_path(index) / "edge.toml"
+            # A site's edges have one http.listen, since each has a machine of its own.
+            path.write_text(
+                path.read_text().replace(PLACEHOLDER_ADDRESS, self.edge_urls[index].removeprefix("https://"))
+            )
             self.processes.start_process(f"edge{index}", cores, self.viewcast, "edge", path)
         for index in range(len(self.edge_urls)):
             self.wait_until_serving(index)
@@ -116,23 +133,27 @@ class Show:
                 """
 
         directory = self.processes.directory
-        text = """
-            time = { wall_clock_error_ms = 0.1 }
-            audience = { origins = ["relay"], show = "bench", ticket_keys = ["shop.pub"] }
-            """ + format_site("relay", RELAY_PORT)
+        text = f"""
+            time = {{ wall_clock_error_ms = 0.1 }}
+            audience = {{ origins = {json.dumps(RELAY_NAMES)}, show = "bench", ticket_keys = ["shop.pub"] }}
+            """
+        for index, name in enumerate(RELAY_NAMES):
+            text += format_site(name, FIRST_RELAY_PORT + index)
         for index in range(self.plan.studio_count):
             text += format_site(f"studio{index}", FIRST_STUDIO_PORT + index)
             text += f'camera_count = {self.plan.camera_count}\ntracks = ["music"]\n'
-        for index, url in enumerate(self.edge_urls):
+        for first_index in range(0, len(self.edge_urls), self.plan.edges_per_site):
+            urls = self.edge_urls[first_index : first_index + self.plan.edges_per_site]
+            addresses = [f"127.0.0.1:{FIRST_EDGE_PORT + first_index + index}" for index in range(len(urls))]
             text += f"""
                 [[edge_sites]]
-                name = "edge{index}"
-                edges = ["127.0.0.1:{FIRST_EDGE_PORT + index}"]
-                urls = ["{url}"]
+                name = "{self.plan.format_edge_site_name(first_index)}"
+                edges = {json.dumps(addresses)}
+                urls = {json.dumps(urls)}
                 uplink_mbps = 200000
                 max_viewers = {self.plan.max_viewers}
                 [edge_sites.http]
-                listen = "{url.removeprefix("https://")}"
+                listen = "{PLACEHOLDER_ADDRESS}"
                 tls_certificate = "{directory}/server.pem"
                 tls_key = "{directory}/server.key"
                 """
@@ -141,10 +162,15 @@ class Show:
     def start_sources(self, index: int) -> None:
         gateway = ["--gateway", f"127.0.0.1:{FIRST_STUDIO_PORT + index}"]
         clients = f"bundles/clients/studio{index}"
+        history_options: list[object] = []
+        if self.plan.history_directory:
+            (self.plan.history_directory / "cameras").mkdir(parents=True, exist_ok=True)
+            history_options = ["--history-directory", self.plan.history_directory / "cameras"]
         self.processes.start_process(
             f"cameras{index}",
             self.plan.studio_cores,
             *[self.build_directory / "audience_source", *gateway, "--studio-index", index],
+            *[*history_options, "--origin-us", round(self.origin_time_s * 1e6)],
             *["--layer-sizes", *(round(mbps * 1e6 / 8 / FRAMES_PER_SECOND) for mbps in self.plan.layer_mbps)],
             *[
                 "--credentials",
@@ -168,7 +194,7 @@ class Show:
 
     def fetch_text(self, edge_index: int, path: str) -> str:
         directory = self.processes.directory
-        token = (directory / f"bundles/edges/edge{edge_index}-edge-0/token").read_text().strip()
+        token = (directory / self.plan.format_edge_bundle_path(edge_index) / "token").read_text().strip()
         request = urllib.request.Request(
             self.edge_urls[edge_index] + path, headers={"Authorization": f"Bearer {token}"}
         )
@@ -196,9 +222,9 @@ class Show:
                 time.sleep(0.1)
 
 
-def count_cores(cores: str) -> int:
+def list_cores(cores: str) -> list[int]:
     ranges = [[int(core) for core in part.split("-")] for part in cores.split(",")]
-    return sum(bounds[-1] - bounds[0] + 1 for bounds in ranges)
+    return [core for bounds in ranges for core in range(bounds[0], bounds[-1] + 1)]
 
 
 def format_own_cores() -> str:

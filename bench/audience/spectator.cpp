@@ -36,6 +36,7 @@ Spectator::Spectator(const LoadPlan& plan, uint32_t index, ClientLoop& loop, Loa
   if (plan.switch_time != kNever && random_.draw_uniform() < kSwitchingShare) {
     switch_time_ = plan.switch_time + from_seconds(random_.draw_uniform());
   }
+  if (!plan.history_directory.empty()) history_.emplace(plan);
   client_.add_url(plan.edge_urls[index % plan.edge_urls.size()]);
   loop_.set_timer(*this, join_time_);
 }
@@ -53,6 +54,7 @@ void Spectator::finish_record() {
     if (share < 0.05) ++record_.counts["blank_error:" + server.last_error];
   }
   for (Connection& connection : connections_) connection.client.close();
+  if (history_) history_->write_files("spectator" + std::to_string(index_));
 }
 
 void Spectator::open_socket(PeerId socket, const std::string& url) {
@@ -141,6 +143,7 @@ void Spectator::change_view(TimePoint now, ViewerCore& core) {
     ranking.push_back("studio" + std::to_string(studio_index_) + "/" +
                       std::to_string((camera_index_ + offset) % plan_.camera_count));
   }
+  if (history_) history_->record_ranking(now, ranking);
   if (const std::optional<std::string> error = core.set_ranking(now, ranking)) throw std::runtime_error(*error);
   view_change_time_ = now + from_seconds(to_seconds(plan_.mean_view_time) * (0.5 + random_.draw_uniform()));
 }
@@ -149,6 +152,7 @@ bool Spectator::poll_events(ViewerCore& core) {
   const TimePoint now = read_monotonic_clock();
   while (const std::optional<ViewerEvent> event = core.poll_event(now)) {
     checker_.check_event(now, *event);
+    if (history_) history_->record_event(now, *event);
     if (event->frames.empty()) continue;
     if (!instant_time_ && join_time_ >= plan_.burst_start_time) record_.join_time.add_sample(now - join_time_);
     record_instant(now);

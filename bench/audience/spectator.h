@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "core/browser_viewer/browser_client.h"
+#include "history_writer.h"
 #include "promise_checker.h"
 #include "websocket_client.h"
 
@@ -50,6 +51,7 @@ class Spectator final : BrowserHost, WebSocketListener, TimerHandler {
   LoadRecord& record_;
   Random random_;
   PromiseChecker checker_;
+  std::optional<ViewerHistory> history_;
   std::deque<Connection> connections_;
   BrowserClient client_;
   TimePoint join_time_;
