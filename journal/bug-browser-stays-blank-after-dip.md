@@ -16,3 +16,19 @@
   `BrowserFrameLimiter.ExpectedFailureADistant*` shows this and the cost.
 - **Tests.** `BrowserFrameLimiter.FramesReturnAlthoughProbesMeasureOnlyTheCongestionWindow`, and
   `browser_stays_blank_after_dip`, which rose from 0 to 75 of 75 frames. It stays intermittent because it needs an idle core.
+
+## With `core/last_hop`
+
+The case failed again in about one run of three. A trace of `LinkBudget` showed that a probe ended at the first phase that was
+not 5% faster than the one before. Reno's window grows by about 7% in a phase at these rates, and the measured rates varied by
+15%. Each such probe also doubled the interval before the next one, up to 8 s.
+
+| Change | Failed runs, six at a time on three cores of a busy machine |
+| --- | --- |
+| None | 2 of 6 |
+| A probe that has found more than the known rate ends only after three phases without a new best | 2 of 24; 4 of 24 with eight at a time |
+
+The remaining traces had phases in which the starved proxies stalled. Such a phase lowered the next one's pace, and a raise that
+ended in drops left the viewer blank for 16 to 32 s. The pace now follows the best phase, and a viewer without any picture is
+probed every 2 s.
+With both changes, 24 of 24 runs passed, four at a time. `LinkBudgetProbe.*` replays such phases.

@@ -18,12 +18,17 @@ constexpr Duration kMinProbeInterval = 1s;
 constexpr Duration kMaxProbeInterval = 8s;
 // After a raise that ended in drops, because a viewer sees that.
 constexpr Duration kMaxRetryInterval = 32s;
+// A viewer without any picture has nothing to lose by either.
+constexpr Duration kMaxBlankProbeInterval = 2s;
 constexpr Duration kRaiseTrialTime = 4s;
 constexpr Duration kProbePhaseTime = 200ms;
 constexpr Duration kMaxProbeTime = 8s;
 // The pace exceeds the delivered rate by the first factor until two phases have shown a faster link.
 constexpr double kFirstProbeGain = 1.25;
 constexpr double kProbeGain = 1.75;
+// A probe ends after this many phases in a row that do not exceed its best rate by this factor. A congestion window
+// grows by less in one phase than the page's timing varies.
+constexpr size_t kMaxFlatPhaseCount = 3;
 constexpr double kMinProbeGrowth = 1.05;
 constexpr Duration kUnusedLimitLifetime = 10s;
 
@@ -56,7 +61,7 @@ bool LinkBudget::record_drop(TimePoint now, const LinkModel& link, const LinkDem
                         ? std::clamp(4 * probe_interval_, kMinProbeInterval, kMaxRetryInterval)
                         : kMinProbeInterval;
   raise_time_ = kDistantPast;
-  probe_time_ = now + probe_interval_;
+  interval_start_time_ = now;
   return true;
 }
 
@@ -70,7 +75,9 @@ bool LinkBudget::advance(TimePoint now, const LinkDemand& demand, bool may_probe
     return true;
   }
   refusal_time_ = now;
-  if (!probe_ && may_probe && now >= probe_time_)
+  const Duration interval =
+      demand.admitted_rate == BitRate() ? std::min(probe_interval_, kMaxBlankProbeInterval) : probe_interval_;
+  if (!probe_ && may_probe && now - interval >= interval_start_time_)
     probe_ = Probe{.pace = capacity_ * kFirstProbeGain, .phase_start_time = now, .timeout_time = now + kMaxProbeTime};
   return false;
 }
@@ -84,15 +91,23 @@ bool LinkBudget::record_delivery(TimePoint now, const LinkModel::Delivery& deliv
   const BitRate delivered_rate =
       BitRate::from_transfer(static_cast<double>(delivery.delivered_size - first.delivered_size),
                              std::max(delivery.arrival_time - first.arrival_time, send_duration));
-  const BitRate usable_rate = get_usable_rate(delivered_rate, demand);
+  Probe& probe = *probe_;
   // The first phase may have been served from a token bucket.
-  const bool is_first_phase = probe_->previous_rate == BitRate();
+  const bool is_first_phase = probe.best_rate == BitRate();
+  if (delivered_rate > probe.best_rate * kMinProbeGrowth) {
+    probe.best_rate = delivered_rate;
+    probe.flat_phase_count = 0;
+  } else {
+    ++probe.flat_phase_count;
+  }
+  const BitRate usable_rate = get_usable_rate(delivered_rate, demand);
   const bool is_sufficient = usable_rate >= demand.requested_rate;
-  if (is_first_phase || (!is_sufficient && delivered_rate > probe_->previous_rate * kMinProbeGrowth)) {
-    probe_->previous_rate = delivered_rate;
-    probe_->pace = delivered_rate * (is_first_phase ? kFirstProbeGain : kProbeGain);
-    probe_->phase_start_time = now;
-    probe_->first_delivery.reset();
+  // A link that is no faster than before needs no second look.
+  const bool has_found_more = probe.best_rate > capacity_ * kMinProbeGrowth;
+  if (is_first_phase || (!is_sufficient && probe.flat_phase_count < (has_found_more ? kMaxFlatPhaseCount : 1))) {
+    probe.pace = probe.best_rate * (is_first_phase ? kFirstProbeGain : kProbeGain);
+    probe.phase_start_time = now;
+    probe.first_delivery.reset();
     return false;
   }
   end_probe(now);
@@ -106,7 +121,7 @@ bool LinkBudget::record_delivery(TimePoint now, const LinkModel::Delivery& deliv
 void LinkBudget::end_probe(TimePoint now) {
   probe_.reset();
   probe_interval_ = std::min(2 * probe_interval_, kMaxProbeInterval);
-  probe_time_ = now + probe_interval_;
+  interval_start_time_ = now;
 }
 
 void LinkBudget::record_message(TimePoint now, size_t size) {

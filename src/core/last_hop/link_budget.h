@@ -50,7 +50,8 @@ class LinkBudget {
     LeakyBucket bucket;
     TimePoint phase_start_time;
     std::optional<LinkModel::Delivery> first_delivery;  // Of the messages of this phase.
-    BitRate previous_rate;                              // Delivered in the previous phase.
+    BitRate best_rate;                                  // Delivered in one phase.
+    size_t flat_phase_count = 0;                        // Since that phase.
     TimePoint timeout_time;
   };
 
@@ -59,7 +60,7 @@ class LinkBudget {
   std::optional<BitRate> rate_;
   BitRate capacity_;
   std::optional<Probe> probe_;
-  TimePoint probe_time_ = kNever;
+  TimePoint interval_start_time_ = kNever;  // The next probe is due probe_interval_ later.
   Duration probe_interval_{};
   TimePoint raise_time_ = kDistantPast;
   TimePoint refusal_time_ = kDistantPast;  // When the budget last refused anything.

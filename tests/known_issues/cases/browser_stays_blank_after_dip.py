@@ -48,4 +48,4 @@ def check_recovery():
     return frame_count >= 50, "50 of 75 frames, 20 s after the dip", frame_count
 
 
-run_case(check_recovery, expected_failure="intermittent")
+run_case(check_recovery)

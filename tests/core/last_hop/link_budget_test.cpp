@@ -1,0 +1,66 @@
+#include "core/last_hop/link_budget.h"
+
+#include <gtest/gtest.h>
+
+namespace viewcast {
+namespace {
+
+// A budget that a link of 2 Mbps has limited, in its first probe.
+class LinkBudgetProbe : public testing::Test {
+ protected:
+  void SetUp() override {
+    LinkModel link;
+    for (uint32_t token = 1; token <= 3; ++token) {
+      const size_t size = token == 1 ? 0 : 10000;
+      link.record_message(now_, size, token);
+      now_ += BitRate::from_mbps(2).get_transfer_time(static_cast<double>(size));
+      link.record_acknowledgment(now_, token, now_);
+    }
+    ASSERT_TRUE(budget_.record_drop(now_, link, demand_));
+    now_ += 1s;
+    budget_.advance(now_, demand_, /*may_probe=*/true);
+  }
+
+  void deliver_phase(double mbps) {
+    ASSERT_TRUE(budget_.is_probing()) << mbps;
+    budget_.record_delivery(now_, {now_, now_, delivered_size_}, demand_);
+    now_ += 200ms;
+    delivered_size_ += static_cast<uint64_t>(BitRate::from_mbps(mbps).get_byte_count(200ms));
+    budget_.record_delivery(now_, {now_, now_, delivered_size_}, demand_);
+  }
+
+  const LinkDemand demand_{
+      .requested_rate = BitRate::from_mbps(15), .admitted_rate = BitRate::from_mbps(15), .usable_share = 0.88};
+  LinkBudget budget_;
+  TimePoint now_{10s};
+  uint64_t delivered_size_ = 0;
+};
+
+TEST_F(LinkBudgetProbe, ContinuesPastSlowPhasesWhileTheCongestionWindowGrows) {
+  for (const double mbps : {5.0, 7.4, 10.0, 12.4, 11.5, 14.3, 14.0, 13.9, 16.3, 17.7}) deliver_phase(mbps);
+  EXPECT_EQ(budget_.get_rate(), std::nullopt);
+}
+
+TEST_F(LinkBudgetProbe, EndsAfterThreePhasesAtTheRateOfAFasterLink) {
+  for (const double mbps : {2.5, 4.0, 6.0, 6.1, 5.9, 6.0}) deliver_phase(mbps);
+  EXPECT_FALSE(budget_.is_probing());
+  EXPECT_NEAR(budget_.get_capacity().to_mbps(), 6, 0.01);
+}
+
+TEST_F(LinkBudgetProbe, EndsAfterTwoPhasesOnAnUnchangedLink) {
+  for (const double mbps : {2.0, 2.0}) deliver_phase(mbps);
+  EXPECT_FALSE(budget_.is_probing());
+}
+
+TEST_F(LinkBudgetProbe, IsRepeatedEveryTwoSecondsWhileNothingIsAdmitted) {
+  const LinkDemand blank_demand{.requested_rate = demand_.requested_rate, .usable_share = demand_.usable_share};
+  for (int count = 0; count < 5; ++count) {
+    for (const double mbps : {2.0, 2.0}) deliver_phase(mbps);
+    now_ += 2s;
+    budget_.advance(now_, blank_demand, /*may_probe=*/true);
+    ASSERT_TRUE(budget_.is_probing()) << count;
+  }
+}
+
+}  // namespace
+}  // namespace viewcast
