@@ -234,11 +234,16 @@ void EdgeFeed::set_sent_layer_count(TimePoint now, PeerId peer, const Child& chi
 }
 
 void EdgeFeed::forward_frame(TimePoint now, const FramePointer& frame) {
-  const TrackId track = frame->get_info().track;
-  for (const auto& [peer, child] : children_) {
-    const auto stream = child.streams.find(track.get_stream());
-    if (stream != child.streams.end() && track.layer < stream->second.sent_layer_count)
-      send_frame(now, peer, child, stream->second, frame);
+  const FrameInfo& info = frame->get_info();
+  for (auto& [peer, child] : children_) {
+    const auto entry = child.streams.find(info.track.get_stream());
+    if (entry == child.streams.end() || info.track.layer >= entry->second.sent_layer_count) continue;
+    Stream& stream = entry->second;
+    send_frame(now, peer, child, stream, frame);
+    if (!info.is_keyframe) continue;
+    stream.keyframe_numbers.at(info.track.layer) = info.frame_number;
+    if (std::ranges::count(stream.keyframe_numbers, info.frame_number) >= stream.sent_layer_count)
+      stream.joint_keyframe_time = info.capture_time;
   }
 }
 
@@ -313,6 +318,10 @@ bool EdgeFeed::is_sent(PeerId peer, TrackId track) const {
   const std::map<StreamId, Stream>& streams = children_.at(peer).streams;
   const auto stream = streams.find(track.get_stream());
   return stream != streams.end() && track.layer < stream->second.sent_layer_count;
+}
+
+TimePoint EdgeFeed::get_joint_keyframe_time(PeerId peer, StreamId stream) const {
+  return children_.at(peer).streams.at(stream).joint_keyframe_time;
 }
 
 size_t EdgeFeed::count_fed_children() const {

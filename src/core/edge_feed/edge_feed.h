@@ -69,6 +69,9 @@ class EdgeFeed {
   [[nodiscard]] std::vector<EdgeLoad> list_loads() const;
   [[nodiscard]] bool is_fed(PeerId peer) const;
   [[nodiscard]] bool is_sent(PeerId peer, TrackId track) const;
+  // The capture time of the newest frame for `peer` whose sent layers were all key frames, or kDistantPast.
+  // Requires is_sent for a layer of `stream`.
+  [[nodiscard]] TimePoint get_joint_keyframe_time(PeerId peer, StreamId stream) const;
   [[nodiscard]] size_t count_fed_children() const;
   // The part of FeedUplink::reserved_rate that is in use.
   [[nodiscard]] BitRate get_used_reserved_rate() const { return used_reserved_rate_; }
@@ -80,6 +83,8 @@ class EdgeFeed {
     uint8_t sent_layer_count = 0;
     uint8_t admitted_layer_count = 0;  // It includes the layers that only the source refuses.
     RefusalDetail refusal;             // Of the layers from sent_layer_count on, if they do not fit.
+    std::array<std::optional<uint32_t>, kMaxLayerCount> keyframe_numbers;  // Of each layer's newest key frame.
+    TimePoint joint_keyframe_time = kDistantPast;
   };
   struct Child {
     Identity identity;

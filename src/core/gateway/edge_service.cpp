@@ -10,7 +10,7 @@ namespace {
 
 constexpr size_t kMaxRelayEdgeCount = 16;
 // The least age of a track's newest key frame at which the audience may ask for another. A spectator has no picture
-// without layer 0.
+// without layer 0, or without all layers if it requires whole frames.
 constexpr Duration kBaseKeyframeInterval = 1s;
 constexpr Duration kUpperKeyframeInterval = 2500ms;
 // Longer than the interval at which an edge repeats a request.
@@ -55,11 +55,14 @@ void EdgeService::receive_keyframe_request(TimePoint now, PeerId peer, const Key
   std::erase_if(joint_request_times_, [now](const auto& entry) { return now >= entry.second + kJointRequestLifetime; });
   if (track.layer > 0 && !request.is_optional) joint_request_times_[track] = now;
   const TrackHistory* history = monitor_.find_history(track);
-  const Duration interval = track.layer == 0 ? kBaseKeyframeInterval : kUpperKeyframeInterval;
-  if (history != nullptr && now < history->newest_keyframe.capture_time + interval) return;
-  keyframes_.add_waiting_edge(
-      now, peer, track, kKeyframeWeight,
-      joint_request_times_.contains(track) ? KeyframeRequestKind::kJoint : KeyframeRequestKind::kPlain);
+  const bool is_joint = joint_request_times_.contains(track);
+  const Duration interval = track.layer == 0 || is_joint ? kBaseKeyframeInterval : kUpperKeyframeInterval;
+  TimePoint keyframe_time = history == nullptr ? kDistantPast : history->newest_keyframe.capture_time;
+  // The layers' periodic key frames may never coincide, and are then of no use to a spectator of whole frames.
+  if (is_joint) keyframe_time = std::min(keyframe_time, feed_.get_joint_keyframe_time(peer, track.get_stream()));
+  if (now < keyframe_time + interval) return;
+  keyframes_.add_waiting_edge(now, peer, track, kKeyframeWeight,
+                              is_joint ? KeyframeRequestKind::kJoint : KeyframeRequestKind::kPlain);
 }
 
 void EdgeService::update_demand(TimePoint now) {

@@ -65,8 +65,12 @@ class RecoveryCheck final : public ViewerObserver {
       const Duration time = fault_times_[next_fault_index_];
       // A view with no stream to deliver before the fault has nothing to resume.
       const bool was_served = delivery_time_ + kDroppedFrameGrace >= time;
-      if (!acked_view_id_ || (!was_served && is_wholly_refused(acked_view_id_, [](StreamIndex) { return true; })) ||
-          is_view_empty_ || state_.clock.is_paused_during({time, time + kRecoveryLimit}))
+      // The statuses of the acknowledged view lapse if it was never in effect and the viewer has sent another.
+      const auto is_any_stream = [](StreamIndex) { return true; };
+      const bool was_refused = is_wholly_refused(acked_view_id_, is_any_stream) ||
+                               (!state_.effective_view_id && is_wholly_refused(state_.latest_view_id, is_any_stream));
+      if (!acked_view_id_ || (!was_served && was_refused) || is_view_empty_ ||
+          state_.clock.is_paused_during({time, time + kRecoveryLimit}))
         continue;
       pending_.push_back({time, *acked_view_id_, was_served});
     }
