@@ -218,3 +218,10 @@ follows the page's wording; the server's reason is now asserted by a fetch.
 `replaced_only_gateway_leaks` requires a failed `air off` to name `camera-0`; it accepted "no camera or track". The replacement now knows the camera.
 LOOSENED: `ASiteWithoutPeersNeedsOnlyACameraThatHasNeverConnected` required an `air off --camera` to wait for a camera that no file lists, which the
 external script `air_off_refuses_bundled_camera` calls a bug. It now requires that of a listed camera.
+
+## Edges
+
+- The checker's `view_change.recovery` exempts a viewer that has had no instant and whose acknowledged view stands wholly refused at
+  the fault. It now also does so if that viewer's *latest* view stands wholly refused, because the statuses of a view that was
+  never in effect lapse when the next is sent. Audience seed 121 has such a spectator: no stream meets its own deadline of 135 ms.
+- `server_dialer_test`'s mock servers now model a standby's rare heartbeats and its activation. No assertion changed.

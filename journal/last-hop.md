@@ -109,6 +109,5 @@ without idle time, and grows by a tenth in each sample.
 
 ## Selecting an edge
 
-A second, idle connection would shorten a move by one handshake, and double the edges' connections and heartbeats. The
-browser keeps one, and dials a random other edge after 320 ms of silence. Racing several edges at the start would
+[edge-failover.md](edge-failover.md) explains why a browser keeps a second, idle connection. Racing several edges at the start would
 multiply the handshakes of a burst of joins, so trials follow 1 to 6 s after the join.

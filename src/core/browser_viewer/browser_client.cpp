@@ -3,7 +3,7 @@
 namespace viewcast {
 
 void BrowserClient::record_socket_open(TimePoint now, PeerId socket) {
-  if (dialer_.has_socket(socket)) viewer_.open_socket(now, socket);
+  if (dialer_.has_socket(socket)) viewer_.open_socket(now, socket, /*is_standby=*/dialer_.is_on_trial(socket));
 }
 
 void BrowserClient::receive_message(TimePoint now, PeerId socket, const std::shared_ptr<const ByteVector>& bytes) {
@@ -24,7 +24,7 @@ void BrowserClient::record_suspension(TimePoint now) {
 
 TimePoint BrowserClient::advance(TimePoint now) {
   const ViewerCore* core = viewer_.get_core();
-  // The dialer is first, so that an edge that has failed its trial is not sent the view.
+  // The dialer is first, so that an edge that it activates is sent the view in this call.
   const TimePoint dial_time = dialer_.advance(now, core != nullptr && core->get_active_gateway() != PeerId::kNone);
   return std::min(dial_time, viewer_.advance(now));
 }

@@ -51,6 +51,7 @@ class BrowserClient final : BrowserSockets, SocketOpener {
   void on_end(PeerId socket, const StreamHello& hello, SessionEndReason reason) override;
   void open_socket(PeerId socket, const std::string& url) override { host_.open_socket(socket, url); }
   void close_socket(TimePoint now, PeerId socket) override;
+  void activate_socket(TimePoint now, PeerId socket) override { viewer_.activate_socket(now, socket); }
 
   BrowserHost& host_;
   BrowserViewer viewer_;

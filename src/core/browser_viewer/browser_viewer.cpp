@@ -21,12 +21,19 @@ void append_acknowledgment(ByteVector& message, TimePoint now, uint32_t token) {
 
 }  // namespace
 
-void BrowserViewer::open_socket(TimePoint now, PeerId socket) {
-  sessions_[socket] = {};
+void BrowserViewer::open_socket(TimePoint now, PeerId socket, bool is_standby) {
+  sessions_[socket] = {.is_standby = is_standby};
   ByteVector message;
   append_record(message, RecordType::kVersions, kStreamVersions);
   append_acknowledgment(message, now, 0);
   sockets_.send_message(socket, message);
+}
+
+void BrowserViewer::activate_socket(TimePoint now, PeerId socket) {
+  Session& session = sessions_.at(socket);
+  session.is_standby = false;
+  core_->add_gateway(now, socket, session.hello.value().server_index);
+  subscriber_->add_gateway(socket);
 }
 
 void BrowserViewer::close_socket(TimePoint now, PeerId socket) {
@@ -71,9 +78,11 @@ BrowserViewer::Error BrowserViewer::receive_record(TimePoint now, PeerId socket,
     const ByteSpan text = record.content.subspan(1);
     return text.empty() ? format_end_reason(reason) : std::string(text.begin(), text.end());
   }
-  if (!session.is_added) {
-    if (Error error = add_server(now, socket)) return error;
+  if (!session.is_accepted) {
+    if (Error error = accept_server(now, socket)) return error;
   }
+  // The edge repeats its states after the activation.
+  if (session.is_standby && record.type != RecordType::kHeader && record.type != RecordType::kMove) return std::nullopt;
   core_->set_access_denied(false);
   switch (record.type) {
     case RecordType::kHeader:
@@ -100,7 +109,7 @@ BrowserViewer::Error BrowserViewer::receive_record(TimePoint now, PeerId socket,
   }
 }
 
-BrowserViewer::Error BrowserViewer::add_server(TimePoint now, PeerId socket) {
+BrowserViewer::Error BrowserViewer::accept_server(TimePoint now, PeerId socket) {
   Session& session = sessions_.at(socket);
   const StreamHello& hello = session.hello.value();
   if (!core_) {
@@ -116,12 +125,11 @@ BrowserViewer::Error BrowserViewer::add_server(TimePoint now, PeerId socket) {
     return "the gateway belongs to site " + hello.site_name + ", not to " + config_.site_name;
   // One gateway may have several URLs, and a second session would receive every frame again.
   if (!hello.is_edge && std::ranges::any_of(sessions_, [&](const auto& other) {
-        return other.second.is_added && other.second.hello.value().server_index == hello.server_index;
+        return other.second.is_accepted && other.second.hello.value().server_index == hello.server_index;
       }))
     return "another URL already leads to this gateway";
-  session.is_added = true;
-  core_->add_gateway(now, socket, hello.server_index);
-  subscriber_->add_gateway(socket);
+  session.is_accepted = true;
+  if (!session.is_standby) activate_socket(now, socket);
   sockets_.on_hello(socket, hello);
   return std::nullopt;
 }

@@ -28,7 +28,10 @@ class BrowserViewer final : GatewayChannel {
   BrowserViewer(ViewerConfig config, std::unique_ptr<Ranker> ranker, BrowserSockets& sockets)
       : config_(std::move(config)), ranker_(std::move(ranker)), sockets_(sockets) {}
 
-  void open_socket(TimePoint now, PeerId socket);
+  // A standby's socket only acknowledges messages, until activate_socket. Its edge keeps it at little cost.
+  void open_socket(TimePoint now, PeerId socket, bool is_standby = false);
+  // Requires the socket's hello, and the core.
+  void activate_socket(TimePoint now, PeerId socket);
   void close_socket(TimePoint now, PeerId socket);
   // After a suspension: drops the frames and the messages of tracks that have arrived.
   void discard_frames(TimePoint now);
@@ -47,7 +50,8 @@ class BrowserViewer final : GatewayChannel {
   struct Session {
     bool has_checked_versions = false;
     std::optional<StreamHello> hello;
-    bool is_added = false;  // To the core.
+    bool is_standby = false;
+    bool is_accepted = false;  // on_hello has been called.
     TimePoint last_receive_time;
     Duration clock_offset{};
     std::optional<uint32_t> clock_id;
@@ -62,7 +66,7 @@ class BrowserViewer final : GatewayChannel {
 
   Error receive_record(TimePoint now, PeerId socket, const WireRecord& record,
                        const std::shared_ptr<const ByteVector>& owner);
-  Error add_server(TimePoint now, PeerId socket);
+  Error accept_server(TimePoint now, PeerId socket);
   Error receive_header(TimePoint now, PeerId socket, ByteSpan content);
   Error receive_clock(TimePoint now, PeerId socket, ByteSpan content);
   Error receive_frame(TimePoint now, PeerId socket, ByteSpan content, std::shared_ptr<const ByteVector> owner);

@@ -23,6 +23,10 @@ constexpr Duration kMaxStandbyTime = 1s;
 
 // Three of an edge's heartbeats.
 constexpr Duration kEdgeSilenceTimeout = 320ms;
+// Over two of the heartbeats that an edge sends to a standby.
+constexpr Duration kStandbySilenceTimeout = 5s;
+// A standby that has been connected for this long shows that the edges have room for it.
+constexpr Duration kMinStandbyDuration = 10s;
 // The delay before each further attempt doubles from this one.
 constexpr Duration kAttemptStagger = 200ms;
 constexpr size_t kMaxAttemptCount = 4;
@@ -31,7 +35,9 @@ constexpr Duration kHandoverTime = 1s;
 // Trials are spread over this time, so that they do not add to a burst of joins.
 constexpr Duration kMinTrialDelay = 1s;
 constexpr Duration kMaxTrialDelay = 6s;
+// To find a nearer edge. Further trials only find a standby, and the delay before each one doubles.
 constexpr size_t kMaxTrialCount = 3;
+constexpr size_t kMaxTrialDoublingCount = 4;
 // A handshake takes three or four round trips. An edge with a faster one than this is near.
 constexpr Duration kNearHandshakeTime = 100ms;
 constexpr Duration kHandshakeTolerance = 20ms;
@@ -72,16 +78,27 @@ size_t ServerDialer::count_connections(size_t server) const {
   return static_cast<size_t>(std::ranges::count(connections_, server, &Connection::server));
 }
 
+bool ServerDialer::is_on_trial(PeerId socket) const {
+  return std::ranges::find(connections_, socket, &Connection::socket)->phase == Phase::kOnTrial;
+}
+
 void ServerDialer::record_message(TimePoint now, PeerId socket) {
-  get_connection(socket).timeout_time = now + kSilenceTimeout;
+  Connection& connection = get_connection(socket);
+  const bool is_standby = connection.phase == Phase::kStandby;
+  connection.timeout_time = now + (is_standby ? kStandbySilenceTimeout : kSilenceTimeout);
+  if (is_standby && now >= connection.answer_time + kMinStandbyDuration) recent_trial_count_ = 0;
+  if (connection.phase != Phase::kActivating) return;
+  connection.phase = Phase::kAccepted;
+  connection.answer_time = now;
 }
 
 void ServerDialer::adopt_urls(const StreamHello& hello) {
   if (!std::exchange(has_hello_, true)) has_edges_ = hello.is_edge;
+  edge_count_ = hello.site_urls.size();
   for (size_t index = 0; index < hello.site_urls.size(); ++index) {
     // A gateway's site_urls is by index, and that gateway may be connected under another name.
     const bool is_connected = !has_edges_ && std::ranges::any_of(connections_, [&](const Connection& connection) {
-      return connection.has_hello() && connection.server_index == index;
+      return connection.is_accepted() && connection.server_index == index;
     });
     if (!is_connected) add_url(hello.site_urls[index]);
     const auto server = std::ranges::find(servers_, normalize_url(hello.site_urls[index]), &Server::url);
@@ -91,29 +108,29 @@ void ServerDialer::adopt_urls(const StreamHello& hello) {
 
 void ServerDialer::record_hello(TimePoint now, PeerId socket, const StreamHello& hello) {
   Connection& connection = get_connection(socket);
-  connection.hello_time = now;
+  connection.answer_time = now;
+  connection.handshake_time = now - connection.dial_time;
+  connection.site_name = hello.site_name;
   connection.server_index = hello.server_index;
   servers_[connection.server].retry_delay = {};
-  // The next advance closes a connection that is still on trial.
-  if (connection.phase != Phase::kOnTrial || is_trial_better(now, connection)) connection.phase = Phase::kAccepted;
+  // The next advance concludes a trial.
+  if (connection.phase != Phase::kOnTrial) connection.phase = Phase::kAccepted;
   active_time_ = std::min(active_time_, now);
   adopt_urls(hello);
 }
 
-bool ServerDialer::is_trial_better(TimePoint now, const Connection& trial) {
-  const Connection* current = find_healthy_edge(now);
-  if (current == nullptr) return true;
-  const Duration current_time = current->hello_time - current->dial_time;
-  const Duration trial_time = trial.hello_time - trial.dial_time;
+bool ServerDialer::is_trial_better(const Connection& current, const Connection& trial) {
+  const Duration current_time = current.handshake_time;
+  const Duration trial_time = trial.handshake_time;
   if (trial_time < (current_time * 2 / 3) - kHandshakeTolerance) return true;
   // The link names one edge for everybody, so all but that edge's share of the viewers leave it.
-  return current->server == 0 && trial_count_ == 1 && servers_[0].is_listed &&
+  return current.server == 0 && trial_count_ == 1 && servers_[0].is_listed &&
          trial_time < (current_time * 5 / 4) + kHandshakeTolerance && random_.draw_index(servers_.size()) > 0;
 }
 
 void ServerDialer::record_move_request(TimePoint now, PeerId socket, const StreamHello& hello) {
   Connection& connection = get_connection(socket);
-  if (connection.has_hello()) connection.phase = Phase::kLeaving;
+  connection.phase = connection.is_accepted() ? Phase::kLeaving : Phase::kReleased;
   delay_retry(now, servers_[connection.server]);
   adopt_urls(hello);
 }
@@ -152,7 +169,6 @@ void ServerDialer::dial_server(TimePoint now, size_t server, Phase phase) {
                           .server = server,
                           .phase = phase,
                           .dial_time = now,
-                          .hello_time = kNever,
                           .timeout_time = now + timeout + (stagger_count * kTimeoutStagger)});
   opener_.open_socket(connections_.back().socket, url);
 }
@@ -177,10 +193,12 @@ TimePoint ServerDialer::expire_connections(TimePoint now) {
   TimePoint next_time = kNever;
   for (size_t index = connections_.size(); index-- > 0;) {
     const Connection& connection = connections_[index];
-    if (now < connection.timeout_time) {
+    if (connection.phase == Phase::kReleased) {
+      close_connection(now, connection.socket);
+    } else if (now < connection.timeout_time) {
       next_time = std::min(next_time, connection.timeout_time);
     } else {
-      record_failure(now, connection.socket, connection.has_hello() ? "no message for 3 s" : "no response");
+      record_failure(now, connection.socket, connection.is_accepted() ? "no message for 3 s" : "no response");
     }
   }
   return next_time;
@@ -195,7 +213,7 @@ TimePoint ServerDialer::dial_gateways(TimePoint now, bool has_active_gateway) {
     const size_t count = count_connections(server);
     const bool may_hide_active_gateway = count == 1 && !servers_[server].is_listed && has_one_unlisted_url &&
                                          now > active_time_ + kMaxStandbyTime &&
-                                         std::ranges::find(connections_, server, &Connection::server)->has_hello();
+                                         std::ranges::find(connections_, server, &Connection::server)->is_accepted();
     if (count > 0 && !may_hide_active_gateway) continue;
     if (now >= servers_[server].retry_time) {
       dial_server(now, server);
@@ -210,7 +228,9 @@ const ServerDialer::Connection* ServerDialer::find_healthy_edge(TimePoint now) c
   const Connection* newest = nullptr;
   for (const Connection& connection : connections_) {
     const bool is_silent = now >= connection.timeout_time - kSilenceTimeout + kEdgeSilenceTimeout;
-    if (connection.phase == Phase::kAccepted && !is_silent) newest = &connection;
+    if (connection.phase == Phase::kAccepted && !is_silent &&
+        (newest == nullptr || connection.answer_time >= newest->answer_time))
+      newest = &connection;
   }
   return newest;
 }
@@ -228,11 +248,25 @@ std::optional<size_t> ServerDialer::draw_edge(TimePoint now) {
   return candidates[random_.draw_index(candidates.size())];
 }
 
+ServerDialer::Connection* ServerDialer::find_connection(Phase phase) {
+  const auto connection = std::ranges::find(connections_, phase, &Connection::phase);
+  return connection == connections_.end() ? nullptr : &*connection;
+}
+
 TimePoint ServerDialer::replace_edge(TimePoint now) {
+  if (Connection* standby = find_connection(Phase::kStandby)) {
+    standby->phase = Phase::kActivating;
+    standby->dial_time = now;
+    standby->timeout_time = now + kSilenceTimeout;
+    opener_.activate_socket(now, standby->socket);
+  }
   size_t attempt_count = 0;
-  TimePoint attempt_time = now;
+  TimePoint attempt_time = kDistantPast;
   for (const Connection& connection : connections_) {
-    if (!connection.has_hello()) attempt_time = connection.dial_time + (kAttemptStagger * (1 << attempt_count++));
+    if (connection.is_accepted()) continue;
+    // An activation costs its edge no handshake, so it does not lengthen the delay.
+    const size_t doubling_count = connection.phase == Phase::kActivating ? 0 : attempt_count++;
+    attempt_time = std::max(attempt_time, connection.dial_time + (kAttemptStagger * (1 << doubling_count)));
   }
   if (attempt_count >= kMaxAttemptCount) return kNever;
   if (now < attempt_time) return attempt_time;
@@ -240,30 +274,66 @@ TimePoint ServerDialer::replace_edge(TimePoint now) {
   return now + (kAttemptStagger / 2);
 }
 
+void ServerDialer::conclude_trial(TimePoint now) {
+  Connection* trial = find_connection(Phase::kOnTrial);
+  if (trial == nullptr || trial->answer_time == kNever) return;
+  const Connection* current = find_healthy_edge(now);
+  const Connection* standby = find_connection(Phase::kStandby);
+  // Two URLs may lead to one edge.
+  if (current != nullptr && current->site_name == trial->site_name && current->server_index == trial->server_index)
+    return close_connection(now, trial->socket);
+  if (current == nullptr || is_trial_better(*current, *trial)) {
+    trial->phase = Phase::kAccepted;
+    // The viewers' trials are spread already, so the one for a standby may follow the handover.
+    trial_time_ = now + kHandoverTime;
+    return opener_.activate_socket(now, trial->socket);
+  }
+  if (standby != nullptr && standby->handshake_time <= trial->handshake_time)
+    return close_connection(now, trial->socket);
+  trial->phase = Phase::kStandby;
+  trial->timeout_time = now + kStandbySilenceTimeout;
+  if (standby != nullptr) close_connection(now, standby->socket);
+}
+
+TimePoint ServerDialer::start_trial(TimePoint now, const Connection& current) {
+  const bool has_standby = find_connection(Phase::kStandby) != nullptr;
+  const bool must_spread = trial_count_ == 0 && current.server == 0 && servers_[0].is_listed;
+  const bool needs_other_edge = servers_.size() > 1 && trial_count_ < kMaxTrialCount &&
+                                (current.handshake_time >= kNearHandshakeTime || must_spread);
+  const bool needs_standby = edge_count_ > 1 && !has_standby;
+  if (connections_.size() > (has_standby ? 2 : 1) || !(needs_other_edge || needs_standby)) return kNever;
+  if (trial_time_ == kNever) {
+    // While every other edge is full or down, a whole audience must not repeat its handshakes every few seconds.
+    const size_t doubling_count =
+        std::clamp(recent_trial_count_, kMaxTrialCount, kMaxTrialCount + kMaxTrialDoublingCount) - kMaxTrialCount;
+    const double delay_s = random_.draw_uniform(to_seconds(kMinTrialDelay), to_seconds(kMaxTrialDelay));
+    trial_time_ = now + (from_seconds(delay_s) * (1 << doubling_count));
+  }
+  if (now < trial_time_) return trial_time_;
+  trial_time_ = kNever;
+  ++trial_count_;
+  ++recent_trial_count_;
+  if (const std::optional<size_t> server = draw_edge(now)) dial_server(now, *server, Phase::kOnTrial);
+  return kNever;
+}
+
 TimePoint ServerDialer::dial_edges(TimePoint now) {
+  conclude_trial(now);
   const Connection* healthy = find_healthy_edge(now);
-  if (healthy == nullptr) return replace_edge(now);
+  if (healthy == nullptr) {
+    trial_time_ = kNever;  // The viewers of a failed edge spread their next trials anew.
+    return replace_edge(now);
+  }
   const Connection current = *healthy;
-  TimePoint next_time = current.timeout_time - kSilenceTimeout + kEdgeSilenceTimeout;
   for (size_t index = connections_.size(); index-- > 0;) {
     const Connection& other = connections_[index];
-    if (other.socket == current.socket || (other.phase == Phase::kOnTrial && other.hello_time == kNever)) continue;
-    const bool is_handover = other.has_hello() && other.hello_time < current.hello_time &&
-                             now < current.hello_time + kHandoverTime &&
+    if (other.socket == current.socket || other.phase == Phase::kOnTrial || other.phase == Phase::kStandby) continue;
+    const bool is_handover = other.is_accepted() && other.answer_time < current.answer_time &&
+                             now < current.answer_time + kHandoverTime &&
                              now < other.timeout_time - kSilenceTimeout + kEdgeSilenceTimeout;
     if (!is_handover) close_connection(now, other.socket);
   }
-  const bool is_near = current.hello_time - current.dial_time < kNearHandshakeTime;
-  const bool must_spread = trial_count_ == 0 && current.server == 0 && servers_[0].is_listed;
-  if (connections_.size() > 1 || servers_.size() == 1 || trial_count_ == kMaxTrialCount || (is_near && !must_spread))
-    return next_time;
-  if (trial_time_ == kNever)
-    trial_time_ = now + from_seconds(random_.draw_uniform(to_seconds(kMinTrialDelay), to_seconds(kMaxTrialDelay)));
-  if (now < trial_time_) return std::min(next_time, trial_time_);
-  trial_time_ = kNever;
-  ++trial_count_;
-  if (const std::optional<size_t> server = draw_edge(now)) dial_server(now, *server, Phase::kOnTrial);
-  return next_time;
+  return std::min(current.timeout_time - kSilenceTimeout + kEdgeSilenceTimeout, start_trial(now, current));
 }
 
 std::vector<DialedServer> ServerDialer::list_servers() const {
@@ -272,7 +342,7 @@ std::vector<DialedServer> ServerDialer::list_servers() const {
     const DialedServer unconnected{.url = servers_[server].url, .last_error = servers_[server].last_error};
     const size_t previous_size = result.size();
     for (const Connection& connection : connections_) {
-      if (connection.server != server || !connection.has_hello()) continue;
+      if (connection.server != server || !connection.is_accepted()) continue;
       result.push_back({unconnected.url, unconnected.last_error, connection.socket, connection.server_index});
     }
     if (result.size() == previous_size) result.push_back(unconnected);

@@ -3,9 +3,17 @@
 // With gateways, it keeps a connection to each one, so that a standby already has the view when it takes over. One URL
 // may be a load balancer's. So while only standbys answer, it also opens a second connection to such a URL.
 //
-// With edges, it keeps one connection. When that closes, is silent or is asked to move, it dials random other edges
-// until one accepts, and only then closes the old one. Soon after it has joined, it dials other edges on trial, and
-// moves to one whose handshake is clearly faster.
+// With edges, one connection has the view. Soon after it has joined, the dialer dials other edges on trial. It moves to
+// one whose handshake is clearly faster, and otherwise keeps the fastest as its standby, which gets no view. When the
+// edge in use closes, is silent or asks the viewer to move, the dialer activates the standby, so the move needs no
+// handshake. If that does not answer, it dials random other edges until one accepts. Only then does it close the old
+// one.
+//
+//   kDialing ---------------------------------> kAccepted --> kLeaving
+//   kOnTrial --> kStandby --> kActivating --------^
+//       +----------- a clearly faster edge -------+
+//
+// A standby whose edge asks it to move is kReleased, and the next advance closes it.
 #pragma once
 
 #include <string>
@@ -24,6 +32,8 @@ class SocketOpener {
   virtual void open_socket(PeerId socket, const std::string& url) = 0;
   // Also for a socket that has closed by itself. No later event of the socket counts.
   virtual void close_socket(TimePoint now, PeerId socket) = 0;
+  // A socket that was dialed on trial, and has had its hello, is to be sent the view from now on.
+  virtual void activate_socket(TimePoint now, PeerId socket) = 0;
 };
 
 struct DialedServer {
@@ -45,6 +55,7 @@ class ServerDialer {
   [[nodiscard]] bool has_socket(PeerId socket) const;
 
   // For a socket that has_socket confirms.
+  [[nodiscard]] bool is_on_trial(PeerId socket) const;
   void record_message(TimePoint now, PeerId socket);
   void record_hello(TimePoint now, PeerId socket, const StreamHello& hello);
   void record_move_request(TimePoint now, PeerId socket, const StreamHello& hello);
@@ -70,17 +81,19 @@ class ServerDialer {
     bool is_listed = false;  // A hello has named this URL for one server only, so it is no load balancer's.
     bool was_dialed = false;
   };
-  enum class Phase : uint8_t { kDialing, kOnTrial, kAccepted, kLeaving };
+  enum class Phase : uint8_t { kDialing, kOnTrial, kStandby, kReleased, kActivating, kAccepted, kLeaving };
   struct Connection {
     PeerId socket = PeerId::kNone;
     size_t server = 0;
     Phase phase = Phase::kDialing;
     uint16_t server_index = 0;
-    TimePoint dial_time;
-    TimePoint hello_time;
+    std::string site_name;
+    TimePoint dial_time;             // Or the time of its activation.
+    TimePoint answer_time = kNever;  // Of its hello, or of the first message after its activation.
+    Duration handshake_time{};
     TimePoint timeout_time;  // Of the silence since the newest message.
 
-    [[nodiscard]] bool has_hello() const { return phase >= Phase::kAccepted; }
+    [[nodiscard]] bool is_accepted() const { return phase >= Phase::kAccepted; }
   };
 
   Connection& get_connection(PeerId socket);
@@ -93,11 +106,16 @@ class ServerDialer {
   TimePoint dial_gateways(TimePoint now, bool has_active_gateway);
   TimePoint dial_edges(TimePoint now);
   TimePoint replace_edge(TimePoint now);
+  // Moves to the trial that has had its hello, keeps it as the standby or closes it.
+  void conclude_trial(TimePoint now);
+  // Returns the time of the next trial.
+  TimePoint start_trial(TimePoint now, const Connection& current);
+  Connection* find_connection(Phase phase);
   // A random server that may be dialed now, preferably one without a connection.
   std::optional<size_t> draw_edge(TimePoint now);
   // The newest accepted connection that is neither silent nor asked to move, or null.
   [[nodiscard]] const Connection* find_healthy_edge(TimePoint now) const;
-  [[nodiscard]] bool is_trial_better(TimePoint now, const Connection& trial);
+  [[nodiscard]] bool is_trial_better(const Connection& current, const Connection& trial);
 
   SocketOpener& opener_;
   Random random_;
@@ -110,6 +128,8 @@ class ServerDialer {
   TimePoint active_time_ = kNever;  // When a gateway was last active, or the first one answered.
   TimePoint trial_time_ = kNever;
   size_t trial_count_ = 0;
+  size_t recent_trial_count_ = 0;  // Since a standby last stayed connected for long.
+  size_t edge_count_ = 0;          // As the newest hello lists them.
 };
 
 }  // namespace viewcast

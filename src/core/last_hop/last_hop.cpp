@@ -18,6 +18,8 @@ constexpr Duration kOpenTimeout = 30s;
 // A silent viewer gets no frames and has no demand. Its session, and with it its view, stays for longer.
 constexpr Duration kPauseTimeout = 3s;
 constexpr Duration kStallTimeout = 500ms;
+// A newcomer's first request takes less, so only a standby of this age is ended for their number.
+constexpr Duration kMinStandbyDuration = 1500ms;
 // When CPU time runs out after a burst of newcomers, those of this age are ended before others lose a stream.
 constexpr Duration kNewcomerDuration = 10s;
 
@@ -57,6 +59,9 @@ class LastHop::Implementation {
   }
 
   void examine_session(TimePoint now, ViewerSession& session) {
+    if (session.is_standby && standby_count_ > context_.config.max_session_count &&
+        now >= session.open_time + kMinStandbyDuration)
+      end_session(session, SessionEndReason::kSessionLimit);
     if (session.is_view_stale) views_.update_view(now, session);
     const bool is_batch_complete = std::exchange(session.is_batch_complete, false);
     if (session.is_ready) return;
@@ -71,6 +76,7 @@ class LastHop::Implementation {
 
   void end_session(ViewerSession& session, SessionEndReason reason) {
     if (session.phase >= SessionPhase::kEnding) return;
+    if (session.is_standby) --standby_count_;
     session.phase = session.is_stream() ? SessionPhase::kEnding : SessionPhase::kEnded;
     session.end_reason = reason;
     session.due_states.reset();
@@ -80,6 +86,20 @@ class LastHop::Implementation {
     views_.remove_view(session);
     tracks_.update_subscriptions(session);
     context_.mark_session_due(session);
+  }
+
+  // The states that have changed since open_session were not sent to a standby, and its viewer has kept none.
+  void list_session(TimePoint now, ViewerSession& session) {
+    --standby_count_;
+    session_list_.push_back(&session);
+    session.open_time = now;
+    mark_first_states_due(session);
+  }
+
+  void mark_first_states_due(ViewerSession& session) {
+    for (const SessionState state : {SessionState::kRole, SessionState::kTiming, SessionState::kClock})
+      session.mark_state_due(state);
+    context_.mark_view_stale(session);
   }
 
   void poll_session(TimePoint now, ViewerSession& session) {
@@ -176,12 +196,13 @@ class LastHop::Implementation {
   Totals totals_;  // Of the newest poll.
 
   std::unordered_map<PeerId, std::unique_ptr<ViewerSession>> sessions_;
-  std::vector<ViewerSession*> session_list_;
+  std::vector<ViewerSession*> session_list_;  // Without the standbys.
   // A session's earlier timer leaves its later one here, which is then ignored.
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   mutable PeerId found_id_ = PeerId::kNone;
   mutable ViewerSession* found_session_ = nullptr;
   size_t own_bid_count_ = 0;
+  size_t standby_count_ = 0;  // Without those that are ending.
   TimePoint poll_time_ = kDistantPast;
   std::vector<PeerId> ready_sessions_;
   std::vector<PeerId> taken_sessions_;
@@ -239,7 +260,7 @@ void LastHop::record_cpu_load(TimePoint /*now*/, double busy_share) {
 std::optional<SessionEndReason> LastHop::find_refusal() const {
   const Implementation& self = *implementation_;
   const LastHopConfig& config = self.context_.config;
-  if (self.sessions_.size() >= config.max_session_count) return SessionEndReason::kSessionLimit;
+  if (self.session_list_.size() >= config.max_session_count) return SessionEndReason::kSessionLimit;
   if (self.cpu_.is_busy() && !self.has_room(self.views_.get_cpu_limit(), self.cpu_.get_rate()))
     return SessionEndReason::kCpuFull;
   // A gateway's guests have no other server, so they share its budget by rank.
@@ -262,7 +283,7 @@ std::optional<SessionEndReason> LastHop::open_session(TimePoint now, PeerId sess
   }
   const auto [entry, is_new] = self.sessions_.try_emplace(session, std::make_unique<ViewerSession>());
   VIEWCAST_ASSERT(is_new);
-  ViewerSession& added = *self.session_list_.emplace_back(entry->second.get());
+  ViewerSession& added = *entry->second;
   added.id = session;
   added.config = std::move(config);
   added.address_location = location;
@@ -272,10 +293,14 @@ std::optional<SessionEndReason> LastHop::open_session(TimePoint now, PeerId sess
   added.open_time = now;
   added.tie_breaker = self.random_.draw_uniform();
   added.phase = added.is_stream() ? SessionPhase::kOpening : SessionPhase::kOpen;
-  for (const SessionState state : {SessionState::kRole, SessionState::kTiming, SessionState::kClock})
-    added.mark_state_due(state);
+  added.is_standby = added.is_stream() && self.context_.config.is_edge;
+  if (added.is_standby) {
+    ++self.standby_count_;
+  } else {
+    self.session_list_.push_back(&added);
+  }
   self.input_.update_location(now, added);
-  self.context_.mark_view_stale(added);
+  self.mark_first_states_due(added);
   return std::nullopt;
 }
 
@@ -348,7 +373,17 @@ std::span<const PeerId> LastHop::take_ready_sessions() {
 void LastHop::receive_message(TimePoint now, PeerId session, ByteSpan message) {
   Implementation& self = *implementation_;
   ViewerSession& sender = self.get_session(session);
-  if (!self.input_.receive_message(now, sender, message)) self.end_session(sender, SessionEndReason::kProtocolError);
+  const bool was_standby = sender.is_standby;
+  const bool is_valid = self.input_.receive_message(now, sender, message);
+  if (was_standby && !sender.is_standby) {
+    const std::optional<SessionEndReason> refusal = find_refusal();
+    self.list_session(now, sender);
+    if (refusal) {
+      ++self.context_.statistics.refused_session_count;
+      self.end_session(sender, *refusal);
+    }
+  }
+  if (!is_valid) self.end_session(sender, SessionEndReason::kProtocolError);
 }
 
 std::optional<StreamMessage> LastHop::take_message(TimePoint now, PeerId session) {

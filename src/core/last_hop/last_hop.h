@@ -5,6 +5,9 @@
 //
 // A stream session is an ordered, reliable sequence of messages, such as a WebSocket, with a BrowserViewer at its other
 // end. The LastHop measures its link and schedules its bytes. A datagram session has a Transport, which does both.
+//
+// On an edge, a stream session is a standby until its viewer's first request. A standby gets only rare heartbeats, and
+// is in no statistics. It is admitted as a viewer, or ended with the reason, when that request arrives.
 #pragma once
 
 #include <memory>
@@ -27,7 +30,7 @@ struct LastHopConfig {
   bool is_edge = false;
   // A packet of a data track waits this long for other packets and frames, so that they share a write.
   Duration max_packet_hold_time{};
-  size_t max_session_count = 16384;
+  size_t max_session_count = 16384;  // An edge keeps as many standbys in addition.
   // This many sessions that are no guests' and may be inside are reported in LastHopReport::views. They add nothing to
   // the summed weights.
   size_t max_own_bid_count = 0;

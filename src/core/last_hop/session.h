@@ -12,9 +12,22 @@
 
 namespace viewcast {
 
+// Whether a session is sent a track's dependent frames.
+enum class ChainState : uint8_t {
+  // It is, although it cannot decode them. An edge's key frames are rare, and without frames the viewer's
+  // playout would hold the other streams back for this one.
+  kStarting,
+  kBroken,  // It is sent nothing before a key frame.
+  kFlowing,
+};
+
 struct TrackCursor {
+  void record_drop() {
+    if (chain == ChainState::kFlowing) chain = ChainState::kBroken;
+  }
+
   uint64_t next_index = 0;  // Into the track's FrameLog.
-  bool awaits_keyframe = true;
+  ChainState chain = ChainState::kBroken;
   bool has_stated_wait = false;  // The viewer's status says that the layer waits for a key frame.
 };
 
@@ -90,7 +103,8 @@ struct ViewerSession {
   bool is_due = false;                // It is in the list of the sessions to examine.
   bool is_ready = false;              // The host knows that it has output.
   bool is_view_stale = false;
-  bool is_paused = false;  // The viewer is silent, so the session has no demand.
+  bool is_paused = false;   // The viewer is silent, so the session has no demand.
+  bool is_standby = false;  // An edge's stream session whose viewer has requested nothing yet.
   SessionPhase phase = SessionPhase::kOpening;
   LocationState location = LocationState::kOutside;
   std::bitset<static_cast<size_t>(SessionState::kCount)> due_states;

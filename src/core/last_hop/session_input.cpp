@@ -61,6 +61,7 @@ bool SessionInput::receive_acknowledgment(TimePoint now, ViewerSession& session,
 
 bool SessionInput::receive_control(TimePoint now, ViewerSession& session, Topic topic, ByteSpan message) {
   if (session.phase != SessionPhase::kOpen) return true;
+  session.is_standby = false;
   if (topic == Topic::kViewRequest) {
     auto request = decode_message<ViewRequest>(message);
     if (!request || !is_valid_request(*request)) return false;
@@ -98,8 +99,8 @@ void SessionInput::poll_keyframe_waits(ViewerSession& session) {
     for (size_t layer = 0; layer < std::min<size_t>(entry.layer_count, status.layers.size()); ++layer) {
       TrackCursor& cursor = entry.cursors.at(layer);
       const LayerStatus& upstream = status.layers[layer];
-      const bool is_waiting =
-          cursor.awaits_keyframe && upstream.descriptor.is_inter_coded && upstream.state == StreamState::kFlowing;
+      const bool is_waiting = cursor.chain != ChainState::kFlowing && upstream.descriptor.is_inter_coded &&
+                              upstream.state == StreamState::kFlowing;
       if (std::exchange(cursor.has_stated_wait, is_waiting) != is_waiting) {
         context_.mark_view_stale(session);
       } else if (is_waiting && layer == 0) {

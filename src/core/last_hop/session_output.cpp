@@ -36,8 +36,11 @@ void send_frames(TimePoint now, LastHopContext& context, ViewerSession& session,
       cursor.next_index = std::max(cursor.next_index, entry.source->tracks.at(layer).frames.get_first_index());
       for (; const FrameLog::Entry* frame = find_next_frame(session, entry, layer); ++cursor.next_index) {
         const TimePoint deadline = frame->item->info.capture_time + session.deadline;
-        cursor.awaits_keyframe = deadline < now;
-        if (deadline < now) continue;
+        if (deadline < now) {
+          cursor.record_drop();
+          continue;
+        }
+        cursor.chain = ChainState::kFlowing;
         const size_t rank_index = entry.rank_index + (entry.is_ranked ? 0 : kMaxRankingLength);
         sink.send_frame(frame->item, get_rank_weight(rank_index), deadline);
         ++context.statistics.sent_frame_count;
@@ -55,8 +58,8 @@ const FrameLog::Entry* find_next_frame(const ViewerSession& session, ViewEntry& 
   for (; cursor.next_index < frames.get_end_index(); ++cursor.next_index) {
     const FrameLog::Entry& frame = frames.get_entry(cursor.next_index);
     const FrameInfo& info = frame.item->info;
-    if (may_send(session, entry, info) && (info.is_keyframe || !cursor.awaits_keyframe)) return &frame;
-    cursor.awaits_keyframe = true;
+    if (may_send(session, entry, info) && (info.is_keyframe || cursor.chain != ChainState::kBroken)) return &frame;
+    cursor.record_drop();
   }
   return nullptr;
 }

@@ -40,6 +40,8 @@ constexpr Duration kMinIdleTime = 7ms;
 constexpr Duration kMaxMarkerInterval = 50ms;
 // An edge's viewers move after a short silence.
 constexpr Duration kEdgeHeartbeatInterval = 100ms;
+// Keeps a standby's link model and clock bound current, at about 2% of a viewer's CPU time.
+constexpr Duration kEdgeStandbyHeartbeatInterval = 2s;
 constexpr int kHeartbeatSlotCount = 5;
 // The rest of the link's rate absorbs the variation of the frames' sizes.
 constexpr double kMaxUsableShare = 0.88;
@@ -154,7 +156,8 @@ TimePoint StreamSender::get_heartbeat_time(TimePoint now, const ViewerSession& s
   const Duration own_interval = context_.config.is_edge
                                     ? kEdgeHeartbeatInterval
                                     : get_heartbeat_interval({.is_active = context_.sources.is_active});
-  const Duration interval = context_.heartbeat ? context_.heartbeat->interval : own_interval;
+  const Duration active_interval = context_.heartbeat ? context_.heartbeat->interval : own_interval;
+  const Duration interval = session.is_standby ? kEdgeStandbyHeartbeatInterval : active_interval;
   // Heartbeats fall on a grid, so that one wakeup of the loop sends many.
   const TimePoint time = link.last_send_time + interval;
   return time - (time.time_since_epoch() % (interval / kHeartbeatSlotCount));
@@ -318,7 +321,7 @@ void StreamSender::add_part(ByteSpan part) {
 
 void StreamSender::record_drop(TimePoint now, ViewerSession& session, ViewEntry& entry, uint8_t layer,
                                bool is_link_at_fault) {
-  entry.cursors.at(layer).awaits_keyframe = true;
+  entry.cursors.at(layer).record_drop();
   ++context_.statistics.dropped_frame_count;
   // An event loop without CPU time is late by itself.
   if (is_link_at_fault && !context_.is_cpu_busy &&
@@ -350,7 +353,7 @@ void StreamSender::add_all_frames(TimePoint now, ViewerSession& session) {
     for (uint8_t layer = 0; layer < entry.layer_count; ++layer) {
       TrackCursor& cursor = entry.cursors.at(layer);
       for (; const FrameLog::Entry* frame = find_unexpired_frame(now, session, entry, layer); ++cursor.next_index) {
-        cursor.awaits_keyframe = false;
+        cursor.chain = ChainState::kFlowing;
         add_part(frame->item->record);
       }
     }
@@ -409,7 +412,7 @@ bool StreamSender::add_paced_frames(TimePoint now, ViewerSession& session, Durat
     const bool fits = body_size_ + frame->record.size() <= max_size;
     if (!fits && body_size_ > 0) return true;
     ++cursor.next_index;
-    cursor.awaits_keyframe = false;
+    cursor.chain = ChainState::kFlowing;
     ++context_.statistics.sent_frame_count;
     if (fits) {
       add_part(frame->record);

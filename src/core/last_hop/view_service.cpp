@@ -287,7 +287,9 @@ void ViewService::update_subscriptions(ViewerSession& session) {
       if (!session.accepts_partial_frames() && status.layers.size() > 1 && is_refusal(status.state)) layer_count = 0;
     }
     for (uint8_t layer = entry.layer_count; layer < layer_count; ++layer) {
-      entry.cursors.at(layer) = {.next_index = find_start_index(entry.source->tracks.at(layer).frames, start_time)};
+      const bool is_awaited = context_.config.is_edge && (layer == 0 || !session.accepts_partial_frames());
+      entry.cursors.at(layer) = {.next_index = find_start_index(entry.source->tracks.at(layer).frames, start_time),
+                                 .chain = is_awaited ? ChainState::kStarting : ChainState::kBroken};
       session.link.is_batch_open = true;
     }
     set_layer_count(session, entry, layer_count);

@@ -22,10 +22,10 @@ constexpr Duration kMaxDrainTime = 10s;
 // An edge normally finds another parent sooner. After this time, its browsers try other edges.
 constexpr Duration kMaxParentlessTime = 700ms;
 
-// Each connection needs a descriptor, and the usual soft limit is 1,024.
+// Each viewer and each standby needs a descriptor, and the usual soft limit is 1,024.
 void raise_open_file_limit(size_t max_viewer_count) {
-  if (const size_t limit = raise_descriptor_limit(); limit < max_viewer_count) {
-    write_log_line("warning: the process may open {} files, which is less than edge.max_viewers = {}", limit,
+  if (const size_t limit = raise_descriptor_limit(); limit < 2 * max_viewer_count) {
+    write_log_line("warning: the process may open {} files, which is less than twice edge.max_viewers = {}", limit,
                    max_viewer_count);
   }
 }

@@ -52,7 +52,9 @@ EdgeSettings load_edge_settings(const std::filesystem::path& file_path) {
     }
     EdgeSettings settings{file, credential, load_revocation_list(file.revocation_file, credential),
                           load_ticket_rules(file.audience)};
-    if (file.http) settings.web = load_web_settings(*file.http, file.capacity.max_viewer_count + kSpareConnectionCount);
+    // An edge keeps as many standbys as viewers.
+    const size_t max_connection_count = (2 * file.capacity.max_viewer_count) + kSpareConnectionCount;
+    if (file.http) settings.web = load_web_settings(*file.http, max_connection_count);
     return settings;
   } catch (const InputError& error) {
     throw InputError(fmt::format("{}: {}", file_path.string(), error.what()));

@@ -52,6 +52,14 @@ class MockSpace final : SocketOpener {
     return indexes;
   }
 
+  [[nodiscard]] std::vector<size_t> list_standbys() const {
+    std::vector<size_t> indexes;
+    for (const auto& [id, socket] : sockets_) {
+      if (socket.has_sent_hello && socket.activation_time == kNever) indexes.push_back(socket.server);
+    }
+    return indexes;
+  }
+
   std::vector<MockServer> servers;
   ServerDialer dialer;
   TimePoint now;
@@ -64,18 +72,27 @@ class MockSpace final : SocketOpener {
     TimePoint hello_time;
     bool has_sent_hello = false;
     bool has_sent_move = false;
+    TimePoint activation_time = kDistantPast;  // When the edge's answer arrives; kNever for a standby.
   };
 
   void open_socket(PeerId socket, const std::string& url) override {
     const size_t server = url == "https://balancer" ? dial_count % servers.size() : std::stoul(url.substr(9));
     sockets_[socket] = {server, now + servers.at(server).handshake_time};
+    if (dialer.is_on_trial(socket)) sockets_[socket].activation_time = kNever;
     ++dial_count;
   }
   void close_socket(TimePoint /*now*/, PeerId socket) override { EXPECT_EQ(sockets_.erase(socket), 1); }
+  void activate_socket(TimePoint /*now*/, PeerId id) override {
+    Socket& socket = sockets_.at(id);
+    EXPECT_TRUE(socket.has_sent_hello && socket.activation_time == kNever);
+    socket.activation_time = now + (servers.at(socket.server).handshake_time / 4);
+  }
 
   void advance_socket(PeerId id, const Socket& socket) {
     const ServerState state = servers[socket.server].state;
-    const bool is_heartbeat_due = now >= socket.hello_time && (now - socket.hello_time) % 100ms == 0us;
+    const bool is_standby = now < socket.activation_time;
+    const TimePoint start_time = is_standby ? socket.hello_time : std::max(socket.hello_time, socket.activation_time);
+    const bool is_heartbeat_due = now >= start_time && (now - start_time) % (is_standby ? 2s : 100ms) == 0us;
     if (state == ServerState::kFrozen || (!is_heartbeat_due && state != ServerState::kDown)) return;
     due_time_ = now;
     if (state == ServerState::kDown) return dialer.record_failure(now, id, "closed");
@@ -148,6 +165,55 @@ TEST(ServerDialer, MovesFromAnEdgeThatFailsFreezesOrDrains) {
       EXPECT_THAT(space.list_connected(), ElementsAre(testing::Ne(index)));
     }
   }
+}
+
+TEST(ServerDialer, MovesToItsStandbyWithoutAHandshakeAndThenFindsAnother) {
+  for (const std::string url : {"https://e0", "https://balancer"}) {
+    for (const auto& [state, max_delay] : {std::pair(ServerState::kDown, 105ms), {ServerState::kFrozen, 425ms}}) {
+      MockSpace space(3, /*has_edges=*/true, url);
+      for (MockServer& server : space.servers) server.handshake_time = 400ms;
+      space.run_for(40s);
+      const size_t index = space.list_connected().at(0);
+      const std::vector<size_t> standbys = space.list_standbys();
+      ASSERT_THAT(standbys, ElementsAre(testing::Ne(index))) << url;
+      const size_t dial_count = space.dial_count;
+      space.run_for(60s);
+      space.servers[index].state = state;
+      EXPECT_LE(space.wait_for_other_server(index), max_delay) << url;
+      EXPECT_EQ(space.list_connected(), standbys);
+      EXPECT_EQ(space.dial_count, dial_count);
+      space.run_for(120s);
+      EXPECT_THAT(space.list_standbys(), ElementsAre(3 - index - standbys[0])) << url;
+    }
+  }
+}
+
+TEST(ServerDialer, DialsAnotherEdgeIfItsStandbyIsLostToo) {
+  MockSpace space(4, /*has_edges=*/true);
+  space.run_for(20s);
+  const size_t index = space.list_connected().at(0);
+  space.servers[index].state = space.servers[space.list_standbys().at(0)].state = ServerState::kFrozen;
+  EXPECT_LE(space.wait_for_other_server(index), 550ms);
+}
+
+TEST(ServerDialer, ReplacesAStandbyThatDrainsOrFreezes) {
+  for (const ServerState state : {ServerState::kDraining, ServerState::kFrozen}) {
+    MockSpace space(3, /*has_edges=*/true);
+    space.run_for(30s);
+    const std::vector<size_t> connected = space.list_connected();
+    const size_t standby = space.list_standbys().at(0);
+    space.servers[standby].state = state;
+    space.run_for(120s);
+    EXPECT_EQ(space.list_connected(), connected);
+    EXPECT_THAT(space.list_standbys(), ElementsAre(3 - connected.at(0) - standby));
+  }
+}
+
+TEST(ServerDialer, LooksForAStandbyEverMoreRarelyWhileTheOtherEdgesAreFull) {
+  MockSpace space(2, /*has_edges=*/true);
+  space.servers[1].state = ServerState::kFull;
+  space.run_for(300s);
+  EXPECT_LT(space.dial_count, 18);
 }
 
 TEST(ServerDialer, FindsTheOnlyEdgeWithRoomAndRetriesSlowlyWithoutOne) {

@@ -149,5 +149,59 @@ TEST(EdgeDelivery, ASpectatorOfWholeFramesStartsInterCodedLayersWithinTheKeyfram
   }
 }
 
+// The times of the instants of `viewer` that hold `stream`.
+std::vector<Duration> list_delivery_times(AudienceRun& run, const std::string& viewer, const std::string& stream) {
+  std::vector<Duration> times;
+  const history::RunHistory history = run.simulation.collect_history();
+  for (const history::ViewerEvent& event : history.viewers.at(viewer)) {
+    const auto* instant = std::get_if<history::Instant>(&event.detail);
+    if (instant != nullptr &&
+        std::ranges::any_of(instant->frames, [&](const auto& frame) { return frame.stream == stream; }))
+      times.push_back(event.time);
+  }
+  return times;
+}
+
+TEST(EdgeDelivery, ASpectatorOfWholeFramesStartsLayersWhosePeriodicKeyframesNeverCoincide) {
+  for (const uint64_t seed : {1, 2, 3, 4}) {
+    Scenario scenario = make_show_scenario(1);
+    scenario.seed = seed;
+    scenario.duration_s = 7;
+    scenario.stream.layers = {{.mbps = 0.2, .utility = 0.3},
+                              {.mbps = 0.4, .utility = 0.6, .keyframe_interval = 30, .keyframe_size_ratio = 2},
+                              {.mbps = 0.8, .keyframe_interval = 5, .keyframe_size_ratio = 2}};
+    scenario::Viewer& viewer = add_spectator(scenario, kEdgeSiteIndex, {"b/0"});
+    viewer.accepts_partial_frames = false;
+    viewer.rankings.push_back({3, {"a/0"}});
+    AudienceRun run(scenario);
+    run.finish_audience_run();
+    const std::vector<Duration> times = list_delivery_times(run, viewer.name, "a/0");
+    ASSERT_FALSE(times.empty()) << seed;
+    EXPECT_LT(times.front(), 4500ms) << seed;
+  }
+}
+
+TEST(EdgeDelivery, AStreamThatWaitsForAKeyframeDoesNotHoldUpTheRestOfTheView) {
+  for (const std::vector<std::string>& ranking : {std::vector<std::string>{"b/0", "a/3"}, {"a/3", "b/0"}}) {
+    for (const double join_time_s : {2.5, 2.8, 3.0, 3.3}) {
+      Scenario scenario = make_show_scenario(1);
+      scenario.viewers.clear();
+      scenario.duration_s = 5;
+      scenario.stream.keyframe_interval = 30;
+      add_spectator(scenario, kEdgeSiteIndex, {"b/1"}).rankings.push_back({2, {"a/3"}});
+      scenario::Viewer& viewer = add_spectator(scenario, kEdgeSiteIndex, {"b/0"});
+      viewer.rankings.push_back({join_time_s, ranking});
+      AudienceRun run(scenario);
+      run.finish_audience_run();
+      EXPECT_FALSE(list_delivery_times(run, viewer.name, "a/3").empty());
+      const std::vector<Duration> times = list_delivery_times(run, viewer.name, "b/0");
+      Duration max_gap{};
+      for (size_t index = 1; index < times.size(); ++index)
+        max_gap = std::max(max_gap, times[index] - times[index - 1]);
+      EXPECT_LT(max_gap / 1ms, 150) << ranking[0] << " " << join_time_s;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace viewcast::edge_test

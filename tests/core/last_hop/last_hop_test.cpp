@@ -320,6 +320,64 @@ TEST(LastHopBudget, ALackOfCpuTimeShedsUpperLayersAndThenRefusesNewcomers) {
   EXPECT_GE(served_count, 12);
 }
 
+ShowOptions make_edge_options(size_t max_session_count) {
+  return {.deadline = 600ms, .config = {.site_name = "nyc", .is_edge = true, .max_session_count = max_session_count}};
+}
+
+ShowViewer& add_standby(Show& show) {
+  ShowViewer& viewer = show.add_viewer(make_link(100, 20ms));
+  viewer.is_standby = true;
+  return viewer;
+}
+
+TEST(LastHopStandby, CostsAMessageInTwoSecondsAndGetsFramesOneRoundTripAfterItsActivation) {
+  Show show(make_edge_options(8));
+  ShowViewer& viewer = add_standby(show);
+  show.measure(1s, 60s);
+  EXPECT_LE(viewer.counts.message_count, 31);
+  EXPECT_EQ(show.last_hop.get_statistics(show.get_time()).session_count, 0);
+  EXPECT_TRUE(show.demand.is_empty());
+  viewer.activate_socket();
+  show.run_for(250ms);
+  EXPECT_GT(viewer.counts.instant_count, 0);
+  show.measure(1s, 66 * 30ms);
+  EXPECT_EQ(viewer.counts.frames[3][1], 30);
+  EXPECT_EQ(show.last_hop.get_statistics(show.get_time()).session_count, 1);
+  EXPECT_EQ(viewer.error, std::nullopt);
+}
+
+TEST(LastHopStandby, TakesNoViewersSlotAndIsToldWhyIfNoneIsLeftAtItsActivation) {
+  Show show(make_edge_options(1));
+  ShowViewer& standby = add_standby(show);
+  show.run_for(1s);
+  const ShowViewer& viewer = show.add_viewer();
+  show.run_for(5s);
+  EXPECT_EQ(standby.error, std::nullopt);
+  standby.activate_socket();
+  show.run_for(100ms);
+  EXPECT_EQ(standby.error, format_end_reason(SessionEndReason::kSessionLimit));
+  EXPECT_EQ(standby.counts.instant_count, 0);
+  EXPECT_GT(viewer.counts.instant_count, 60);
+}
+
+TEST(LastHopStandby, AnEdgeEndsThoseBeyondItsLimitAndTellsTheOthersThatItDrains) {
+  Show show(make_edge_options(2));
+  for (int index = 0; index < 5; ++index) {
+    add_standby(show);
+    show.run_for(300ms);
+  }
+  show.run_for(3s);
+  size_t kept_count = 0;
+  for (const auto& viewer : show.viewers) {
+    if (viewer->error) continue;
+    ++kept_count;
+    show.last_hop.drain_session(show.get_time(), viewer->id);
+    show.run_for(30ms);
+    EXPECT_TRUE(viewer->is_asked_to_move);
+  }
+  EXPECT_EQ(kept_count, 2);
+}
+
 TEST(LastHopSession, TellsTheViewerToMoveAndWhyItEnds) {
   Show show;
   const ShowViewer& viewer = show.add_viewer();

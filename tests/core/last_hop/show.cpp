@@ -24,6 +24,12 @@ void ShowViewer::set_ranking(const std::vector<uint16_t>& camera_indexes) {
   next_time_ = kDistantPast;
 }
 
+void ShowViewer::activate_socket() {
+  is_standby = false;
+  next_time_ = TimePoint(time_ + kViewerClockOffset);
+  browser_.activate_socket(next_time_, kSocket);
+}
+
 void ShowViewer::send_message(PeerId /*socket*/, ByteSpan message) {
   if (message[0] == static_cast<uint8_t>(RecordType::kAcknowledgment)) ++counts.acknowledgment_count;
   link_.send_upstream(time_, message);
@@ -41,7 +47,7 @@ void ShowViewer::send_message(Duration time, const StreamMessage& message) {
 void ShowViewer::advance(Duration time, LastHop& last_hop) {
   time_ = time;
   const TimePoint now(time + kViewerClockOffset);
-  if (!std::exchange(is_open_, true)) browser_.open_socket(now, kSocket);
+  if (!std::exchange(is_open_, true)) browser_.open_socket(now, kSocket, is_standby);
   while (const auto message = link_.take_upstream(time)) last_hop.receive_message(TimePoint(time), id, *message);
   while (auto message = link_.take_downstream(time)) {
     if (!error) error = browser_.receive_message(now, kSocket, std::make_shared<ByteVector>(std::move(*message)));

@@ -55,6 +55,8 @@ class ShowViewer final : BrowserSockets {
       : id(session), link_(std::move(link)), browser_(config, create_ranker("contribution"), *this) {}
 
   void set_ranking(const std::vector<uint16_t>& camera_indexes);
+  // Ends is_standby.
+  void activate_socket();
   void advance(Duration time, LastHop& last_hop);
   void send_message(Duration time, const StreamMessage& message);
   // kNone unless the stream is refused, or its newest frame lacks a layer.
@@ -62,6 +64,7 @@ class ShowViewer final : BrowserSockets {
 
   PeerId id;
   bool is_listening = false;
+  bool is_standby = false;
   ViewerCounts counts;
   std::optional<std::string> error;
   bool is_asked_to_move = false;
