@@ -32,6 +32,9 @@ void run_input(ByteSpan input) {
   ScriptedPeer& viewer = network.connect_peer(node, {.role = Role::kViewer, .site_name = "eu", .viewer_name = "guest"});
   const std::array<ScriptedPeer*, 3> peers{&parent, &child, &viewer};
   for (ScriptedPeer* peer : peers) peer->transport.set_heartbeat_interval(peer->gateway, kEdgeHeartbeatInterval);
+  // A peer cannot create a frame that it has received.
+  child.next_frame_number = 1000;
+  viewer.next_frame_number = 2000;
   parent.send_state(Topic::kGatewayRole, GatewayRole{.is_active = true, .term = 1});
   parent.send_state(Topic::kEdgeOffer,
                     EdgeOffer{.is_available = true, .origin_name = "hub", .path = {{make_site_id("eu"), 1}}});
