@@ -111,6 +111,7 @@ class RecordingTest(SiteTestCase):
         self.assertEqual({site["name"]: site["stage"] for site in sites}, {"studio": [0, 0, 0], "annex": [8, 0, 0]})
         cameras = tomllib.loads((directory / "studio-cameras.toml").read_text())["cameras"]
         self.assertEqual([camera["position"] for camera in cameras], [[0, 1.5, 2.5], [0, 0.5, 2]])
+        self.assertEqual([camera["relative_to"] for camera in cameras], ["stage"] * 2)  # As the payloads are.
 
         self.assertEqual(self.run_command("export", "take.mcap", "all")[0], 2)
         self.run_command("export", "take.mcap", "part", "--stream", "annex/0", "--start-s", "0.5", "--duration-s", "1")

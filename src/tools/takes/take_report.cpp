@@ -75,7 +75,7 @@ void add_part_gaps(TakeReport& take, const Part& part, TimePoint next_time) {
 void add_site_gaps(TakeReport& take, const std::vector<Part>& parts) {
   const PartReport& first = parts.front().get_report();
   if (first.join_time - first.start_time > kMaxCueDelay)
-    add_unverified_gap(take, first.site_name, take.start_time, first.join_time, "no part covers the start");
+    add_unverified_gap(take, first.site_name, first.start_time, first.join_time, "no part covers the start");
   for (size_t index = 0; index < parts.size(); ++index) {
     const PartReport& report = parts[index].get_report();
     const bool is_last = index + 1 == parts.size();
@@ -102,7 +102,7 @@ bool TakeReport::is_complete() const {
 
 std::string TakeReport::format_gap(const TakeGap& entry) const {
   const Gap& gap = entry.gap;
-  const auto to_offset_s = [this](TimePoint time) { return std::max(to_seconds(time - start_time), 0.0); };
+  const auto to_offset_s = [this](TimePoint time) { return to_seconds(time - start_time); };
   std::string text = fmt::format("{}: {} from {:.2f} to {:.2f} s", entry.source_name, get_gap_kind_name(gap.kind),
                                  to_offset_s(gap.start_time), to_offset_s(gap.end_time));
   if (gap.sequence_count > 0) {
