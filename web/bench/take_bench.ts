@@ -23,9 +23,12 @@ async function repeatTake(inputPath: string, outputPath: string, durationSeconds
   reader.append(readFileSync(inputPath));
   const channels = new Map<number, { id: number; isDocument: boolean }>();
   const messages: McapTypes.Message[] = [];
-  for (let record; (record = reader.nextRecord()); ) {
+  for (let record; (record = reader.nextRecord());) {
     if (record.type === "Channel" && !channels.has(record.id))
-      channels.set(record.id, { id: await writer.registerChannel(record), isDocument: record.messageEncoding === "json" });
+      channels.set(record.id, {
+        id: await writer.registerChannel(record),
+        isDocument: record.messageEncoding === "json",
+      });
     if (record.type === "Message") messages.push(record);
   }
   const lengthNs = (messages.at(-1)?.logTime ?? 0n) - (messages[0]?.logTime ?? 0n) + 1n;
@@ -68,9 +71,11 @@ async function runBenchmark(inputPath = "", outputPath = "", durationText = "360
   const browser = await launchBrowser();
   const page = await openPage(browser);
   await page.setViewportSize({ width: 1280, height: 720 });
-  await page.context().route("**/*", (route) =>
-    route.fulfill({ path: `${dirname(EXECUTABLE)}/web/assets${new URL(route.request().url()).pathname}` }),
-  );
+  await page
+    .context()
+    .route("**/*", (route) =>
+      route.fulfill({ path: `${dirname(EXECUTABLE)}/web/assets${new URL(route.request().url()).pathname}` }),
+    );
   await page.goto("http://localhost/take.html");
   dropCache();
   const startMs = performance.now();
@@ -83,7 +88,9 @@ async function runBenchmark(inputPath = "", outputPath = "", durationText = "360
     timesMs.push(await page.evaluate(measureSeek, Math.random()));
   }
   timesMs.sort((first, second) => first - second);
-  console.log(`${SEEK_COUNT} seeks: median ${timesMs[SEEK_COUNT / 2]?.toFixed(0)} ms, worst ${timesMs.at(-1)?.toFixed(0)} ms`);
+  console.log(
+    `${SEEK_COUNT} seeks: median ${timesMs[SEEK_COUNT / 2]?.toFixed(0)} ms, worst ${timesMs.at(-1)?.toFixed(0)} ms`,
+  );
   await browser.close();
 }
 
