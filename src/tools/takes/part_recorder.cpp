@@ -47,7 +47,7 @@ PartRecorder::PartRecorder(const Settings& settings, const std::string& take_nam
                .ranking = {settings.site_name + "/*"},
                .tracks = {settings.site_name + "/*"},
                .site_names = {settings.site_name},
-               .excluded_tracks = {fmt::format("*/{}", kStatusTrackName), "*/take", "*/page-take"}},
+               .excluded_tracks = {kOmittedTrackPatterns.begin(), kOmittedTrackPatterns.end()}},
       space_(std::move(space)),
       report_{.take_name = take_name,
               .site_name = settings.site_name,

@@ -1,6 +1,7 @@
 // A studio's recorder: follows the cues, runs a PartRecorder for each take, and publishes its status.
 #include <unistd.h>
 
+#include <algorithm>
 #include <list>
 
 #include "core/base/error.h"
@@ -66,8 +67,8 @@ class StudioRecorder {
     if (const std::optional<SpaceClock> clock = subscriber_.get_space_clock())
       space = {.unix_offset = Duration(clock->offset_us), .clock_error = Duration(clock->error_us)};
     for (const viewcast_track_info& track : subscriber_.list_tracks().value_or(std::vector<viewcast_track_info>())) {
-      const std::string_view name = track.track;
-      if (!name.ends_with("/take") && !name.ends_with("/page-take"))
+      const std::string name = track.track;
+      if (std::ranges::none_of(kOmittedTrackPatterns, [&](const char* pattern) { return recording::matches_pattern(pattern, name); }))
         space.site_names.emplace(name.substr(0, name.find('/')));
     }
     for (const std::string& name : subscriber_.list_unreachable_sites().value_or(std::vector<std::string>())) {

@@ -18,6 +18,8 @@ namespace viewcast::takes {
 inline constexpr const char* kStatusTrackName = "recorder";
 // The tracks of `viewcast take`, of the pages and of the OSC bridge. Other messages on them are ignored.
 inline constexpr std::array kCueTrackNames{"take", "page-take", "cues"};
+// A take omits these. Their publishers come and go, and only carry commands and statuses.
+inline constexpr std::array kOmittedTrackPatterns{"*/recorder", "*/take", "*/page-take", "*/page-music"};
 
 // The time in UTC as YYYYMMDD-HHMMSS, then `label` with hyphens for its spaces. Throws InputError.
 std::string make_take_name(std::string_view label);
