@@ -210,4 +210,22 @@ void test("three studios record takes, which merge, play and export", async (con
     );
     assert.deepEqual(errors, []);
   });
+
+  await context.test(
+    "the viewer page's button starts a take, and stops it after its gateway has crashed",
+    async (pageContext) => {
+      const browser = await launchBrowser();
+      pageContext.after(() => browser.close());
+      const page = await openPage(browser);
+      await page.goto(`${url}/?streams=1`);
+      await page.getByRole("button", { name: "Record" }).click();
+      const text = await page.getByText(/^away, far, home: recording \S+\.$/).textContent();
+      const name = /recording (\S+)\.$/.exec(text ?? "")?.[1] ?? "";
+      space.run.signalGateway(await space.findActiveGateway("home"), "SIGKILL");
+      await page.getByRole("button", { name: "Stop recording" }).click();
+      await page.getByText(`away, far, home: finished ${name}.`).waitFor();
+      const merge = await space.runCommand("take", "merge", `takes/on-air/${name}`, "--output=fourth.mcap");
+      assert.equal(merge.exitCode, 0, merge.output);
+    },
+  );
 });

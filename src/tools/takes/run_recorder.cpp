@@ -68,7 +68,8 @@ class StudioRecorder {
       space = {.unix_offset = Duration(clock->offset_us), .clock_error = Duration(clock->error_us)};
     for (const viewcast_track_info& track : subscriber_.list_tracks().value_or(std::vector<viewcast_track_info>())) {
       const std::string name = track.track;
-      if (std::ranges::none_of(kOmittedTrackPatterns, [&](const char* pattern) { return recording::matches_pattern(pattern, name); }))
+      if (std::ranges::none_of(kOmittedTrackPatterns,
+                               [&](const char* pattern) { return recording::matches_pattern(pattern, name); }))
         space.site_names.emplace(name.substr(0, name.find('/')));
     }
     for (const std::string& name : subscriber_.list_unreachable_sites().value_or(std::vector<std::string>())) {

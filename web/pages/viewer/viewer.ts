@@ -21,6 +21,7 @@ import { publisher } from "./page_publisher.js";
 import { renderPanel } from "./panel.js";
 import { Picture } from "./picture.js";
 import { RankingCone } from "./ranking_cone.js";
+import { RecordPanel } from "./record_panel.js";
 import { describeScene, listSitesInView } from "./scene_description.js";
 import { getSiteName, MAX_FAILOVER_MS, ShownImages } from "./shown_images.js";
 import { SoundPanel } from "./sound_panel.js";
@@ -62,10 +63,11 @@ class ViewerPage {
   readonly #directorPanel = isWallDisplay
     ? undefined
     : new DirectorPanel(this.#picture, this.#navigation, this.#directorView);
+  readonly #record = new RecordPanel();
   readonly #sound = new SoundPanel((request) =>
     this.#connection.sendRequest(
       "subscriptions" in request
-        ? { subscriptions: [...request.subscriptions, ...this.#directorView.trackNames] }
+        ? { subscriptions: [...request.subscriptions, ...this.#directorView.trackNames, ...this.#record.trackNames] }
         : request,
     ),
   );
@@ -210,11 +212,13 @@ class ViewerPage {
       this.#refreshPage(report.sites, report.status);
       if (!isWallDisplay) publisher.updateStatus(report.status);
       this.#directorView.updateTracks(report.tracks);
+      this.#record.updateTracks(report.tracks);
       const tracks = this.#directorPanel?.updateTracks(report.tracks, report.status.siteName) ?? report.tracks;
       this.#sound.updateTracks(tracks, report.status, report.sites);
     } else if ("trackMessage" in report) {
       this.#sound.playMessage(report.trackMessage);
       this.#directorView.receiveMessage(report.trackMessage);
+      this.#record.receiveMessage(report.trackMessage);
     } else {
       this.#view.applyEvent(report.event, report.pollTimeMs, report.payloadSize, report.timeline);
       if (report.event.type === "stream_status") this.#showImages();
