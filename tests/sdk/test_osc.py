@@ -7,11 +7,11 @@ import time
 import unittest
 
 from support import EXECUTABLE, run_program
-from test_music import AMPLITUDE, write_tone
+from test_music import AMPLITUDE, start_player, write_tone
 from test_tracks import measure_amplitude
 
 from viewcast_tools.emulated_space import SITE_NAMES, EmulatedSpace
-from viewcast_tools.local_site import TIMEOUT_S
+from viewcast_tools.local_site import TIMEOUT_S, wait_until
 
 SECONDS_FROM_1900_TO_1970 = 2_208_988_800
 # Twice that of the emulated sites' time references.
@@ -95,6 +95,21 @@ class BridgeTest(unittest.TestCase):
             self.syd.dump.wait_for_log(f"/viewcast/error s .*{cause}")
         self.nyc.dump.wait_for_log("/good")
         self.assertNotRegex(self.nyc.dump.read_log(), "/old|/large")
+
+    def test_an_off_air_site_says_that_its_cues_stay_inside(self):
+        with EmulatedSpace(EXECUTABLE, deadline_ms=1500) as space:
+            nyc, lon = Studio(space, "nyc"), Studio(space, "lon", "--echo")
+            lon.bridge.wait_for_log("track-cues.pem.*: connected")
+            run_program(EXECUTABLE, "air", "off", space.page_url)
+            lon.dump.wait_for_log("/viewcast/error s .*off the air")
+            write_tone(space.directory / "solo.wav", 400, 8000, 1)
+            run_command = start_player(space.start_client, "lon", "music serve", "track-music", "solo.wav")
+            wait_until(lambda: "only its own studio hears" in run_command("status")[1], lambda: "no warning")
+            lon.send_message("/private")
+            lon.dump.wait_for_log("/private")
+            run_program(EXECUTABLE, "air", "on", space.page_url)
+            nyc.dump.wait_for_log("/viewcast/error s .*1 cues were withheld")
+            self.assertNotIn("/private", nyc.dump.read_log())
 
     def test_another_site_controls_the_music_and_records_it_in_a_take(self):
         write_tone(self.space.directory / "duet.wav", 400, 8000, 600)

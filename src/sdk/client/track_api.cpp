@@ -248,6 +248,11 @@ Duration viewcast::get_space_deadline(viewcast_track_client& client) {
   return client.endpoint.get_space_deadline();
 }
 
+bool viewcast::is_site_off_air(viewcast_track_client& client) {
+  const auto lock = client.endpoint.lock_state();
+  return client.endpoint.is_off_air();
+}
+
 uint64_t viewcast::count_unacknowledged_messages(viewcast_track_client& client) {
   const auto lock = client.endpoint.lock_state();
   return client.endpoint.count_unacknowledged_messages();

@@ -34,6 +34,7 @@ class TrackEndpoint final : public ClientEndpoint, private GatewayChannel {
   [[nodiscard]] std::optional<ReferenceStamp> read_space_clock(TimePoint now) const;
   // Whether the active gateway is responsive, and has answered a publisher's declaration.
   [[nodiscard]] bool is_connected() const;
+  [[nodiscard]] bool is_off_air() const { return get_air_follower().is_informed() && get_air_follower().is_off_air(); }
   [[nodiscard]] Duration get_space_deadline() const { return deadline_; }
   [[nodiscard]] uint64_t count_unacknowledged_messages() const {
     return publisher_ ? publisher_->count_unacknowledged_messages() : 0;

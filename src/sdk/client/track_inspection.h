@@ -9,6 +9,8 @@ namespace viewcast {
 
 // As TrackPublisher::count_unacknowledged_messages. A gateway acknowledges a message within about 100 ms.
 uint64_t count_unacknowledged_messages(viewcast_track_client& client);
+// Whether a publisher knows that its site is off the air.
+bool is_site_off_air(viewcast_track_client& client);
 // Whether the message that was polled last, of a reliable subscription, was published off the air.
 bool is_last_message_private(viewcast_track_client& client);
 

@@ -10,11 +10,11 @@
 namespace viewcast::audio {
 namespace {
 
-// The card's buffer holds the lead, which starts at kInitialLead. Each underrun adds kLeadStep, for a sound server or a
-// busy machine that needs more. The music's lead leaves 200 ms for this.
+// The card's buffer holds the lead, which starts at kInitialLead. Each underrun adds kLeadStep, for a busy machine or a
+// wireless loudspeaker that needs more.
 constexpr Duration kInitialLead = 50ms;
 constexpr Duration kLeadStep = 25ms;
-constexpr Duration kMaxLead = 200ms;
+constexpr Duration kMaxLead = 350ms;
 constexpr Duration kPeriod = 10ms;
 constexpr Duration kBufferDuration = 400ms;
 

@@ -5,6 +5,7 @@
 
 #include "tools/command_line/client_options.h"
 #include "tools/music/music_commands.h"
+#include "tools/takes/take_clients.h"
 
 namespace viewcast {
 namespace {
@@ -39,7 +40,10 @@ void add_serve_command(CLI::App& group) {
       ->add_option("--lead-ms", options->lead_ms,
                    "From a command to its sound; by default the space's deadline plus 200")
       ->check(CLI::Range(50, 2000));
-  command->callback([options] { serve_music(*options); });
+  command->callback([options] {
+    takes::check_track_credential(options->connection.credential_path, "music");
+    serve_music(*options);
+  });
 }
 
 // The player checks the values, as it does those of other OSC programs.

@@ -4,6 +4,7 @@
 
 #include "platform/runtime/address_text.h"
 #include "sdk/client/publisher_inspection.h"
+#include "sdk/client/track_inspection.h"
 #include "tools/audio/music_message.h"
 #include "tools/audio/opus_codec.h"
 #include "tools/music/music_commands.h"
@@ -149,7 +150,7 @@ class MusicServer {
   }
 
   void send_answer(const SocketAddress& sender, std::string_view address, const std::string& text) {
-    const std::string warning = refusal_.empty() || address != kAnswerAddress ? "" : "\nwarning: " + refusal_;
+    const std::string warning = warning_.empty() || address != kAnswerAddress ? "" : "\n" + warning_;
     if (const auto error = socket_.send_datagram(osc::encode_message(address, {text + warning}), sender))
       write_log_line("warning: cannot answer {}: {}", format_socket_address(sender), error.message());
   }
@@ -166,11 +167,16 @@ class MusicServer {
                       std::back_inserter(samples));
     const ByteVector message =
         audio::encode_music_message({.lead = lead_, .status = status, .packet = encoder_.encode_samples(samples)});
-    const std::string refusal = publish_or_drop_message(publisher_, message, capture_time.count())
-                                    ? ""
-                                    : fmt::format("the music is not sent: {}", viewcast_get_last_error());
-    if (std::exchange(refusal_, refusal) != refusal)
-      write_log_line("{}", refusal.empty() ? "the music is sent again" : refusal);
+    std::string warning;
+    if (!publish_or_drop_message(publisher_, message, capture_time.count())) {
+      warning = fmt::format("warning: the music is not sent: {}", viewcast_get_last_error());
+    } else if (publisher_.get_connection_error() != nullptr) {
+      warning = "warning: the music is not sent, because no gateway answers";
+    } else if (is_site_off_air(*publisher_.get_handle())) {
+      warning = "warning: this site is off the air, so only its own studio hears the music";
+    }
+    if (std::exchange(warning_, warning) != warning)
+      write_log_line("{}", warning.empty() ? "the music reaches the space again" : warning);
   }
 
   // Returns the status if it is due. A flood of commands, as from a fader, stays within kStatusBitsPerSecond.
@@ -202,7 +208,7 @@ class MusicServer {
   uint64_t sent_revision_ = 0;
   Duration status_time_ = kDistantPast.time_since_epoch();       // Of the last status.
   Duration status_rate_time_ = kDistantPast.time_since_epoch();  // From which the rate allows another.
-  std::string refusal_;                                          // Of the last block. Empty if it was published.
+  std::string warning_;                                          // Why the last block did not reach the space.
 };
 
 }  // namespace

@@ -8,7 +8,7 @@
 
 #include "platform/files/signal_block.h"
 #include "platform/runtime/address_text.h"
-#include "platform/security/credential.h"
+#include "sdk/client/track_inspection.h"
 #include "tools/audio/music_message.h"
 #include "tools/osc/osc_socket.h"
 #include "tools/osc/space_time.h"
@@ -17,6 +17,7 @@
 #include "tools/stream_io/connection_log.h"
 #include "tools/stream_io/stream_commands.h"
 #include "tools/stream_io/track_calls.h"
+#include "tools/takes/take_clients.h"
 
 namespace viewcast::osc {
 namespace {
@@ -33,14 +34,6 @@ FileDescriptor open_signal_descriptor() {
   sigemptyset(&signals);
   for (const int signal_number : {SIGTERM, SIGINT}) sigaddset(&signals, signal_number);
   return FileDescriptor(check_system_call(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "signalfd"));
-}
-
-std::string read_track_name(const std::string& credential_path) {
-  const Identity identity = Credential::load_file(credential_path).get_identity();
-  if (identity.role != Role::kTrack || strcasecmp(identity.viewer_name.c_str(), kTrackName) != 0)
-    throw InputError(
-        fmt::format("--credential {} is not that of the track {}/{}", credential_path, identity.site_name, kTrackName));
-  return fmt::format("{}/{}", identity.site_name, kTrackName);
 }
 
 class Bridge {
@@ -85,7 +78,8 @@ class Bridge {
   }
 
   void open_input() {
-    own_track_ = read_track_name(options_.connection.credential_path);
+    own_track_ = fmt::format("{}/{}", takes::check_track_credential(options_.connection.credential_path, kTrackName),
+                             kTrackName);
     socket_.emplace(resolve_osc_address(options_.listen_address));
     const viewcast_track_client_options track{
         .format = "osc",
@@ -114,6 +108,10 @@ class Bridge {
       receive_packets(*socket_);
       next_time = std::min(next_time, publish_cues(publisher_->client));
       publisher_->log.record_state(publisher_->client);
+      const bool is_off_air = is_site_off_air(*publisher_->client.get_handle());
+      if (std::exchange(is_off_air_, is_off_air) != is_off_air)
+        is_off_air ? report_error("this site is off the air, so its cues reach no other site")
+                   : write_log_line("this site is on the air");
     }
     if (subscriber_) {
       receive_cues(subscriber_->client);
@@ -192,6 +190,7 @@ class Bridge {
   std::optional<Client> subscriber_;
   SpaceClockOffset space_clock_;
   Duration space_offset_{};
+  bool is_off_air_ = false;
 };
 
 }  // namespace
