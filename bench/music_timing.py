@@ -7,6 +7,8 @@ Two measurements run at once:
   compared with the time that `music play --at` stated.
 - `audio receive --device` at each site, and the viewer page in Chromium at lon, play on the channels of one PulseAudio
   null sink. Its recording compares them at the output, where they share a sample clock. The page and syd join late.
+
+It needs the Debian packages chromium, libasound2-plugins, pulseaudio and pulseaudio-utils.
 """
 
 import argparse

@@ -39,7 +39,7 @@ const SCENARIO = makeScenario({
 
 // Playwright cannot evaluate in the workers of this Firefox.
 void test(
-  "a late page plays in time across crashes, and holds other studios to the bar",
+  "a late page plays in time across crashes, holds other studios to the bar, and only authorized pages command",
   { skip: IS_FIREFOX },
   async (context) => {
     const directory = mkdtempSync(`${tmpdir()}/viewcast-web-`);
@@ -47,7 +47,7 @@ void test(
     await runViewcast("init", `${directory}/space`);
     await runViewcast("credential", "issue", `${directory}/space`, "track", "away/music");
     await runViewcast("credential", "issue", `${directory}/space`, "viewer", "away/player");
-    writePiece(`${directory}/<i>duet.wav`);
+    for (const name of ["<i>duet", "solo é"]) writePiece(`${directory}/${name}.wav`);
     const run = new TestbedRun(SCENARIO, "--authority", `${directory}/space/authority.pem`);
     context.after(() => run.close());
     const url = await run.waitForUrl();
@@ -67,6 +67,7 @@ void test(
     await waitUntil("the player listens", () => Promise.resolve(log.includes("ms ahead")));
     const sendCommand = (...words: string[]) =>
       runViewcast("music", ...words, `--player=${/listens on (\S+),/.exec(log)?.[1]}`);
+    await sendCommand("load", "1");
     await sendCommand("tempo", "80", "4");
     await sendCommand("seek", "5:00");
     await sendCommand("play");
@@ -95,8 +96,47 @@ void test(
     assert.ok((await measureFrameAgeMs(page, "home")) < 1500);
     await checkMusic();
 
-    await sendCommand("pause");
+    await page.getByRole("button", { name: "Pause" }).click();
     await page.getByText("duet.wav: paused at").waitFor();
     await waitUntil("far is no longer held", async () => (await measureFrameAgeMs(page, "far")) < 1500);
+    await page.close();
+
+    const openLink = async (name: string, ...options: string[]) => {
+      await runViewcast(
+        "credential",
+        "issue",
+        `${directory}/space`,
+        "viewer",
+        `home/${name}`,
+        "--expires=1h",
+        ...options,
+      );
+      const credential = `${directory}/space/credentials/home/viewer-${name}.pem`;
+      const linkedPage = await openPage(browser);
+      // The second gateway's listener, since the first is dead.
+      await linkedPage.goto((await runViewcast("credential", "link", credential, url.replace("7480", "7481"))).trim());
+      return linkedPage;
+    };
+    const guest = await openLink("critic");
+    await guest.getByRole("button", { name: "Sound" }).click();
+    await guest.getByLabel("away/music").waitFor();
+    await guest.getByText("silent", { exact: true }).waitFor();
+    assert.equal(await guest.getByRole("button", { name: "Pause" }).count(), 0);
+    await guest.close();
+
+    const director = await openLink("anna", "--director");
+    const enterText = async (label: string, text: string) => {
+      await director.getByLabel(label).fill(text);
+      await director.getByLabel(label).press("Enter");
+    };
+    await director.getByLabel("Piece").selectOption("solo é.wav");
+    await director.getByText("solo é.wav: paused at 0:00").waitFor();
+    await enterText("Position", "11:00");
+    await director.getByText("is not before the piece's end").waitFor();
+    await enterText("Position", "2:30");
+    await enterText("Tempo", "120 3");
+    await director.getByRole("button", { name: "Count in" }).click();
+    await director.getByText(/solo é.wav: playing at 2:[345]/).waitFor();
+    assert.match(await sendCommand("status"), /120 beats a minute, 3 a bar/);
   },
 );

@@ -1,8 +1,10 @@
-// Shows the piece and its position, and the choice of what to hold.
+// Shows the piece and its position, the choice of what to hold, and the controls.
 import { createElement, getElement, setText } from "../dom.js";
 import { getParameter, setParameters } from "./address.js";
+import { MusicControls } from "./music_controls.js";
 import { HOLD_MODES, type HoldMode } from "./music_hold.js";
 import type { MusicStatus } from "./music_message.js";
+import { publisher } from "./page_publisher.js";
 
 const HOLD_TEXTS: Record<HoldMode, string> = {
   off: "Show dancers at once",
@@ -33,9 +35,11 @@ export class MusicPanel {
     { "aria-label": "Picture and music" },
     ...HOLD_MODES.map((mode) => createElement("option", { value: mode }, HOLD_TEXTS[mode])),
   ) as HTMLSelectElement;
+  readonly #controls = new MusicControls();
   readonly #element = createElement(
     "div",
     { id: "music", role: "group", "aria-label": "Music", hidden: "" },
+    this.#controls.element,
     this.#text,
     this.#holdSelect,
   );
@@ -54,7 +58,7 @@ export class MusicPanel {
 
   /** Whether the page needs the music's track even while it is not heard. */
   needsStatus(): boolean {
-    return ["beat", "bar"].includes(this.getHoldMode());
+    return publisher.isAuthorized || ["beat", "bar"].includes(this.getHoldMode());
   }
 
   getStatus(): MusicStatus | undefined {
@@ -63,6 +67,7 @@ export class MusicPanel {
 
   /** It takes effect at `playTimeMs`, with its sound. */
   addStatus(status: MusicStatus, playTimeMs: number): void {
+    this.#controls.addPiece(status);
     setTimeout(
       () => ([this.#status, this.#statusTimeMs] = [status, performance.now()]),
       playTimeMs - performance.now(),
@@ -75,6 +80,7 @@ export class MusicPanel {
     // Spectators get no choice that they would have to understand.
     this.#element.hidden = !hasMusicTrack || (isAudience && !this.needsStatus());
     this.#holdSelect.value = this.getHoldMode();
+    this.#controls.updateControls(status);
     setText(this.#text, status ? describeMusic(status, this.getHoldMode()) : "");
   }
 }
