@@ -110,3 +110,6 @@ class FileTest(SiteTestCase):
             self.assertEqual(exit_code, 2)
             self.assertIn("convert it with `ffmpeg", text)
         self.assertRegex(run_command("status")[1], "^e.wav: playing at")
+        receive = [EXECUTABLE, "audio", "receive", *connection, "--track=*/*", "--channels=1", "--device"]
+        wait_for_tone(self.site.directory / "card", 700, self.site.start_process([*receive, "file:card,raw"]))
+        self.assertEqual(self.site.start_process([*receive, "no-such-card"]).process.wait(TIMEOUT_S), 2)

@@ -150,7 +150,7 @@ void describe("a public show", () => {
     await page.close();
   });
 
-  // Playwright cannot evaluate in the workers of this Firefox.
+  // Firefox plays only with a sound server, so sound_test.ts covers it.
   void test("a spectator hears the music as late as she sees the picture", { skip: IS_FIREFOX }, async (context) => {
     writePiece(`${directory}/duet.wav`);
     // The player's UDP port has the number of the gateway's TCP port.

@@ -54,6 +54,17 @@ export class LocalSite {
     );
   }
 
+  /** Plays the file as the track home/music. */
+  async startMusic(fileName: string): Promise<void> {
+    const credential = "space/credentials/home/track-music.pem";
+    this.#startCommand(
+      `music serve ${fileName} --gateway ${this.#getAddress()} --credential ${credential} --listen 127.0.0.1:0`,
+    );
+    const findAddress = () => /player listens on ([\d.:]+),/.exec(this.#log)?.[1];
+    await waitUntil("the player listens", () => Promise.resolve(findAddress() !== undefined));
+    this.runCommand(`music play --player ${findAddress()}`);
+  }
+
   /** Films a figure as home/0, which the gateway file must list. */
   startFigureCamera(): void {
     this.runCommand("credential issue space camera home/0");

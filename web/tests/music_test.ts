@@ -37,7 +37,7 @@ const SCENARIO = makeScenario({
   ],
 });
 
-// Playwright cannot evaluate in the workers of this Firefox.
+// Firefox plays only with a sound server, so sound_test.ts covers it.
 void test(
   "a late page plays in time across crashes, holds other studios to the bar, and only authorized pages command",
   { skip: IS_FIREFOX },

@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { launchBrowser, openPage, waitUntil } from "./harness.js";
 import { LocalSite } from "./local_site.js";
+import { installMusicObserver, measureMusicDelayMs, writePiece } from "./music_observer.js";
 import { observeSound, startAudioServer } from "./sound_observer.js";
 
 const TONE_HZ = 750;
@@ -33,6 +34,20 @@ void test("the page plays an Opus track while it is selected, and says when it i
   site.startAudioSender(new Int16Array(120 * 48_000));
   await page.getByText("silent", { exact: true }).waitFor();
   assert.deepEqual(errors, []);
+});
+
+void test("the own site's music is not muted, and plays at its time", async (context) => {
+  const site = new LocalSite(context);
+  const url = await site.startGateway();
+  writePiece(`${site.directory}/duet.wav`);
+  await site.startMusic("duet.wav");
+  const browser = await launchBrowser(await startAudioServer(context, site.directory));
+  context.after(() => browser.close());
+  const page = await openPage(browser);
+  await installMusicObserver(page);
+  await page.goto(url);
+  await page.getByRole("button", { name: "Sound" }).click();
+  await waitUntil("the music is in time", async () => Math.abs(await measureMusicDelayMs(page)) < 30);
 });
 
 void test("a guest's link plays the sound, does not open the dashboard, and ends when it is revoked", async (context) => {

@@ -8,9 +8,9 @@ import { publisher } from "./page_publisher.js";
 
 const HOLD_TEXTS: Record<HoldMode, string> = {
   off: "Show dancers at once",
-  beat: "Hold other studios to the beat",
-  bar: "Hold other studios to the bar",
-  all: "Delay the music with the picture",
+  beat: "Hold others to the beat",
+  bar: "Hold others to the bar",
+  all: "Delay picture and music",
 };
 // The player sends five statuses a second.
 const STATUS_TIMEOUT_MS = 3000;
