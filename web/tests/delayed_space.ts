@@ -9,6 +9,12 @@ import type { TestContext } from "node:test";
 import { EXECUTABLE, waitUntil } from "./harness.js";
 import { LocalSite } from "./local_site.js";
 
+// Chromium's fake microphone beeps twice a second.
+export const FAKE_MICROPHONE_ARGUMENTS = [
+  "--use-fake-device-for-media-stream",
+  "--use-fake-ui-for-media-stream",
+  "--autoplay-policy=no-user-gesture-required",
+];
 export const SITE_TOKEN = "the-token-of-every-site";
 const SITE_DELAY_MS = 60;
 const PAGE_DELAY_MS = 20;
@@ -106,6 +112,13 @@ export class DelayedSpace extends LocalSite {
     this.startViewcast(
       `camera --figure --image-height 60 --layout home-0.toml ${this.formatGatewayOptions("home")} --credential ${credential}`,
     );
+  }
+
+  /** Returns the token of a link for a new viewer of "home". */
+  issueToken(name: string, options: string): string {
+    this.runCommand(`credential issue space viewer home/${name} ${options}`);
+    const link = this.runCommand(`credential link space/credentials/home/viewer-${name}.pem http://localhost:7480`);
+    return link.trim().split("#token=")[1] ?? "";
   }
 
   startViewcast(command: string): ChildProcess {

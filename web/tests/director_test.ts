@@ -3,15 +3,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { readMiddleRow } from "./canvas_pixels.js";
-import { DelayedSpace, SITE_TOKEN } from "./delayed_space.js";
+import { DelayedSpace, FAKE_MICROPHONE_ARGUMENTS, SITE_TOKEN } from "./delayed_space.js";
 import { IS_FIREFOX, launchBrowser, openPage, waitUntil } from "./harness.js";
 
-// Chromium's fake microphone beeps twice a second.
-const CHROMIUM_ARGUMENTS = [
-  "--use-fake-device-for-media-stream",
-  "--use-fake-ui-for-media-stream",
-  "--autoplay-policy=no-user-gesture-required",
-];
 const WALL_POSITION = [0, 1.5, 6];
 
 declare const observed: { eye?: number[]; microphone?: MediaStreamTrack };
@@ -62,18 +56,14 @@ void test("a director talks, points and leads, and a guest cannot", { skip: IS_F
   const space = new DelayedSpace(context);
   await space.startSites(context);
   const [home, away] = [await space.findActiveGateway("home"), await space.findActiveGateway("away")];
-  const issueToken = (name: string, options: string) => {
-    space.runCommand(`credential issue space viewer home/${name} ${options}`);
-    return (
-      space.runCommand(`credential link space/credentials/home/viewer-${name}.pem ${home.url}`).trim().split("=")[1] ??
-      ""
-    );
-  };
-  const [directorToken, guestToken] = [issueToken("anna", "--director"), issueToken("critic", "--expires 1h")];
+  const [directorToken, guestToken] = [
+    space.issueToken("anna", "--director"),
+    space.issueToken("critic", "--expires 1h"),
+  ];
   const runAirCommand = (setting: string) =>
     space.runCommand(`air ${setting} http://${home.host}:7480 --token-file token`);
 
-  const browser = await launchBrowser({}, CHROMIUM_ARGUMENTS);
+  const browser = await launchBrowser({}, FAKE_MICROPHONE_ARGUMENTS);
   context.after(() => browser.close());
   const errors: string[] = [];
   const openUrl = async (url: string) => {
@@ -140,5 +130,11 @@ void test("a director talks, points and leads, and a guest cannot", { skip: IS_F
 
   space.runCommand("credential revoke space viewer home/anna");
   await waitForEye(wall, WALL_POSITION);
+  await director.getByText("Not sent: no gateway takes this page's messages").waitFor();
+
+  await director.close();
+  const studio = await openUrl(`${away.url}/?panels=details&view=2,2,4,0,1,0#token=${SITE_TOKEN}`);
+  await studio.getByRole("button", { name: "Lead walls" }).click();
+  await waitForEye(wall, [2, 2, 4]);
   assert.deepEqual(errors, []);
 });

@@ -8,6 +8,7 @@ import { startMicrophone } from "./microphone.js";
 import type { Navigation } from "./navigation.js";
 import { publisher } from "./page_publisher.js";
 import type { Picture } from "./picture.js";
+import { MAX_FAILOVER_MS } from "./shown_images.js";
 
 const VOICE_TRACK_NAME = "page-voice";
 const STATE_INTERVAL_MS = 80;
@@ -21,7 +22,8 @@ export class DirectorPanel {
   readonly #leadButton = this.#createToggle("Lead walls", () => this.#sendState());
   readonly #statusText = createElement("small", { id: "director-status", role: "status" });
   #stopMicrophone: (() => void) | undefined;
-  #hasTalked = false;
+  /** Since when no message has been confirmed. */
+  #failureTimeMs: number | undefined;
   #error = { text: "", timeMs: -Infinity };
   #siteName = "";
 
@@ -34,7 +36,8 @@ export class DirectorPanel {
     const group = createElement("div", { id: "director", role: "group", "aria-label": "Director" }, ...buttons);
     group.append(this.#statusText);
     group.hidden = true;
-    getElement("sound").before(group);
+    // A studio's own page seldom needs them, and a phone's bar has room for one row.
+    getElement(isDirectorToken(loadToken()) ? "sound" : "statistics").before(group);
     publisher.addEventListener("change", () => (group.hidden = !publisher.isAuthorized));
     if (isDirectorToken(loadToken())) for (const name of [VOICE_TRACK_NAME, VIEW_TRACK_NAME]) publisher.openTrack(name);
     this.#listenForClicks();
@@ -48,7 +51,7 @@ export class DirectorPanel {
     this.#siteName = siteName;
     setText(this.#statusText, this.#describeStatus());
     const ownTrack = `${siteName}/${VOICE_TRACK_NAME}`.toLowerCase();
-    const isOwn = this.#hasTalked || isDirectorToken(loadToken());
+    const isOwn = isPressed(this.#talkButton) || isDirectorToken(loadToken());
     return tracks.filter(({ track }) => !isOwn || track.toLowerCase() !== ownTrack);
   }
 
@@ -72,9 +75,14 @@ export class DirectorPanel {
   }
 
   #sendMessage(trackName: string, payload: Uint8Array, captureTimeMs: number): void {
-    publisher
-      .sendMessage(trackName, payload, captureTimeMs)
-      .catch((error: unknown) => this.#showError("Not sent", error));
+    publisher.sendMessage(trackName, payload, captureTimeMs).then(
+      (isSent) => {
+        if (isSent) this.#failureTimeMs = undefined;
+        else if (performance.now() > (this.#failureTimeMs ??= performance.now()) + MAX_FAILOVER_MS)
+          this.#showError("Not sent", "no gateway takes this page's messages");
+      },
+      (error: unknown) => this.#showError("Not sent", error),
+    );
   }
 
   async #setTalking(isOn: boolean): Promise<void> {
@@ -86,7 +94,6 @@ export class DirectorPanel {
       this.#showError("No microphone", error);
       void this.#setTalking(false);
     };
-    this.#hasTalked = true;
     publisher.openTrack(VOICE_TRACK_NAME);
     // While the browser asks for permission.
     this.#talkButton.disabled = true;
