@@ -40,8 +40,7 @@ void ViewerHistory::record_event(TimePoint now, const ViewerEvent& event) {
       fmt::format_to(output, R"("stream_status","stream":"{}","state":)", stream_names_[event.stream]);
       lines_ += event.reason == RefusalReason::kNone
                     ? R"("granted")"
-                    : fmt::format(R"("refused","reason":"{}","detail":{{"cause":"{}"}})", get_reason_name(event.reason),
-                                  get_cause_name(event.detail.cause));
+                    : fmt::format(R"("refused","reason":"{}")", get_reason_name(event.reason));
       break;
     case ViewerEvent::Type::kInstant:
       fmt::format_to(output, R"("instant","view_id":{},"frames":[)", event.view_id);

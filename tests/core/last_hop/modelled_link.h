@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <deque>
 #include <functional>
+#include <memory>
 
 #include "core/base/bytes.h"
 #include "core/base/units.h"
@@ -17,6 +18,7 @@ struct LinkOptions {
   std::function<Duration(Duration)> get_read_time = [](Duration time) { return time; };
   double burst_size = 0;  // Of a token bucket, whose tokens pass at once.
   bool has_congestion_window = false;
+  std::shared_ptr<Duration> line_idle_time;  // If present, the links that share it share one queue.
 };
 
 inline LinkOptions make_link(double mbps, Duration one_way_delay = 1ms) {
@@ -30,6 +32,7 @@ class ModelledLink {
   void send_downstream(Duration time, ByteVector message) {
     const size_t segment_count = 1 + (message.size() / kSegmentSize);
     const auto size = static_cast<double>(message.size() + (kHeaderSize * segment_count));
+    if (options_.line_idle_time) idle_time_ = *options_.line_idle_time;
     const Duration start_time = std::max(idle_time_, time);
     const BitRate rate = BitRate::from_mbps(options_.get_mbps(start_time));
     token_size_ = std::min(options_.burst_size, token_size_ + rate.get_byte_count(start_time - idle_time_));
@@ -38,6 +41,7 @@ class ModelledLink {
     const Duration delay = options_.get_one_way_delay(time);
     idle_time_ =
         start_time + std::max(rate.get_transfer_time(size - passed_size), grow_window(start_time, size, 2 * delay));
+    if (options_.line_idle_time) *options_.line_idle_time = idle_time_;
     downstream_.emplace_back(options_.get_read_time(idle_time_ + delay), std::move(message));
   }
   void send_upstream(Duration time, ByteSpan message) {
