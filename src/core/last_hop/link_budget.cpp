@@ -32,6 +32,14 @@ constexpr size_t kMaxFlatPhaseCount = 3;
 constexpr double kMinProbeGrowth = 1.05;
 constexpr Duration kUnusedLimitLifetime = 10s;
 
+// The shared queue at which upper layers and layer 0 yield.
+constexpr Duration kUpperLayerQueueTime = 60ms;
+constexpr Duration kBaseLayerQueueTime = 180ms;
+// A longer route raises the round trip once. A full line raises it again by this much.
+constexpr Duration kMinQueueGrowth = 15ms;
+// The round trip shows a reduction only after this time.
+constexpr Duration kRoundTripFilterTime = 200ms;
+
 BitRate get_usable_rate(BitRate capacity, const LinkDemand& demand) {
   return std::max((capacity - demand.packet_rate) * demand.usable_share, BitRate());
 }
@@ -56,12 +64,44 @@ bool LinkBudget::record_drop(TimePoint now, const LinkModel& link, const LinkDem
   capacity_ = link.get_rate();
   rate_ = std::min(get_usable_rate(capacity_, demand), demand.admitted_rate * kMinReductionFactor);
   refusal_time_ = now;
-  if (is_drop_expected) return true;
+  if (!is_drop_expected) schedule_probe(now);
+  return true;
+}
+
+void LinkBudget::schedule_probe(TimePoint now) {
   probe_interval_ = now < raise_time_ + kRaiseTrialTime
                         ? std::clamp(4 * probe_interval_, kMinProbeInterval, kMaxRetryInterval)
                         : kMinProbeInterval;
   raise_time_ = kDistantPast;
   interval_start_time_ = now;
+}
+
+bool LinkBudget::record_round_trip(TimePoint now, const LinkModel::Delivery& delivery, const LinkDemand& demand) {
+  round_trip_time_ = delivery.round_trip_time;
+  min_round_trip_time_ = std::min(min_round_trip_time_, round_trip_time_);
+  if (probe_) {
+    const bool has_base_layers = demand.admitted_rate >= demand.requested_base_rate;
+    if (round_trip_time_ >
+        probe_->start_round_trip_time + (has_base_layers ? kUpperLayerQueueTime / 2 : kBaseLayerQueueTime))
+      end_probe(now);
+  }
+  const bool has_upper_layer = demand.admitted_rate > demand.requested_base_rate;
+  if (round_trip_time_ < min_round_trip_time_ + (has_upper_layer ? kUpperLayerQueueTime : kBaseLayerQueueTime)) {
+    high_round_trip_time_.reset();
+    return false;
+  }
+  if (!high_round_trip_time_ || delivery.send_time < drop_time_) high_round_trip_time_ = round_trip_time_;
+  if (round_trip_time_ < *high_round_trip_time_ + kMinQueueGrowth || demand.admitted_rate == BitRate() ||
+      demand.usable_share == 0)
+    return false;
+  high_round_trip_time_ = round_trip_time_;
+  drop_time_ = now + kRoundTripFilterTime;
+  probe_.reset();
+  rate_ = demand.admitted_rate * kMinReductionFactor;
+  if (has_upper_layer) rate_ = std::max(*rate_, demand.requested_base_rate);
+  capacity_ = (*rate_ / demand.usable_share) + demand.packet_rate;
+  refusal_time_ = now;
+  schedule_probe(now);
   return true;
 }
 
@@ -78,11 +118,15 @@ bool LinkBudget::advance(TimePoint now, const LinkDemand& demand, bool may_probe
   const Duration interval =
       demand.admitted_rate == BitRate() ? std::min(probe_interval_, kMaxBlankProbeInterval) : probe_interval_;
   if (!probe_ && may_probe && now - interval >= interval_start_time_)
-    probe_ = Probe{.pace = capacity_ * kFirstProbeGain, .phase_start_time = now, .timeout_time = now + kMaxProbeTime};
+    probe_ = Probe{.pace = capacity_ * kFirstProbeGain,
+                   .phase_start_time = now,
+                   .timeout_time = now + kMaxProbeTime,
+                   .start_round_trip_time = round_trip_time_};
   return false;
 }
 
 bool LinkBudget::record_delivery(TimePoint now, const LinkModel::Delivery& delivery, const LinkDemand& demand) {
+  if (record_round_trip(now, delivery, demand)) return true;
   if (!probe_ || delivery.send_time < probe_->phase_start_time) return false;
   if (!probe_->first_delivery) probe_->first_delivery = delivery;
   const LinkModel::Delivery& first = *probe_->first_delivery;

@@ -2,9 +2,14 @@
 //
 //   unlimited --frames are dropped--> limited <--> probing --everything fits--> unlimited
 //
-// Only dropped frames lower the budget, so jitter and a busy page cost nothing while frames are in time. Only a probe
-// raises it. A probe fills the link with padding at a rising pace, for as long as the delivered rate rises. So it also
-// exhausts a token bucket and opens TCP's congestion window, and a probe that fails changes nothing that a viewer sees.
+// Browsers behind one home line may be on different edges, so no server can divide that line. Each sees the others'
+// bytes as a round trip that keeps growing, and yields its lowest claim. A session with upper layers yields at a
+// shorter queue than one without, and so does a probe for them. The line therefore carries everybody's layer 0 first.
+//
+// Otherwise only dropped frames lower the budget, so jitter and a busy page cost nothing while frames are in time. Only
+// a probe raises it. A probe fills the link with padding at a rising pace, for as long as the delivered rate rises. So
+// it also exhausts a token bucket and opens TCP's congestion window, and a probe that fails changes nothing that a
+// viewer sees.
 #pragma once
 
 #include <optional>
@@ -17,6 +22,7 @@ namespace viewcast {
 // What a session asks of its link. The rates count frame bytes.
 struct LinkDemand {
   BitRate requested_rate;
+  BitRate requested_base_rate;  // Of requested_rate, that of layer 0.
   BitRate admitted_rate;
   BitRate packet_rate;  // Of its data tracks, with all headers.
   // The part of the link's rate that frames may use. It is lower if they have less time left than a period.
@@ -53,8 +59,12 @@ class LinkBudget {
     BitRate best_rate;                                  // Delivered in one phase.
     size_t flat_phase_count = 0;                        // Since that phase.
     TimePoint timeout_time;
+    Duration start_round_trip_time{};
   };
 
+  // Returns whether a queue that other connections share has lowered the rate.
+  bool record_round_trip(TimePoint now, const LinkModel::Delivery& delivery, const LinkDemand& demand);
+  void schedule_probe(TimePoint now);
   void end_probe(TimePoint now);
 
   std::optional<BitRate> rate_;
@@ -66,6 +76,10 @@ class LinkBudget {
   TimePoint refusal_time_ = kDistantPast;  // When the budget last refused anything.
   TimePoint drop_time_ = kDistantPast;     // Drops before it count as the previous one.
   LeakyBucket drop_bucket_;
+  Duration round_trip_time_{};
+  Duration min_round_trip_time_ = Duration::max();
+  // The round trip that must grow further for a reduction. Empty while the shared queue is short.
+  std::optional<Duration> high_round_trip_time_;
 };
 
 }  // namespace viewcast

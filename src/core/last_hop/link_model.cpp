@@ -70,7 +70,7 @@ std::optional<LinkModel::Delivery> LinkModel::record_acknowledgment(TimePoint no
   const bool is_last_faster = last.size * to_seconds(all.service_time) > all.size * to_seconds(last.service_time);
   if (mark.size >= kMinSampleSize && gap != Duration::max()) record_sample(now, is_last_faster ? last : all);
   update_pacing_rate();
-  return Delivery{mark.send_time, arrival_time, delivered_size_};
+  return Delivery{mark.send_time, arrival_time, delivered_size_, round_trip_time_};
 }
 
 void LinkModel::set_pacing_limit(std::optional<BitRate> limit) {

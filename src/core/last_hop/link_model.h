@@ -32,6 +32,7 @@ class LinkModel {
     TimePoint send_time;
     TimePoint arrival_time;       // On the viewer's clock.
     uint64_t delivered_size = 0;  // Of all messages up to this one.
+    Duration round_trip_time{};   // As get_round_trip_time.
   };
 
   // `token` is 0 for a message that is not marked. Returns the size that the message is charged.

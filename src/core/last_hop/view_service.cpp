@@ -126,7 +126,11 @@ void ViewService::update_view(TimePoint now, ViewerSession& session) {
   claims_.clear();
   list_claims(session, claims_);
   session.link_demand.requested_rate = {};
-  for (const LayerClaim& claim : claims_) session.link_demand.requested_rate += claim.rate;
+  session.link_demand.requested_base_rate = {};
+  for (const LayerClaim& claim : claims_) {
+    session.link_demand.requested_rate += claim.rate;
+    if (claim.class_index < kFirstUpperLayerClass) session.link_demand.requested_base_rate += claim.rate;
+  }
   const std::optional<BitRate> path_budget =
       session.path_capacity ? std::optional(*session.path_capacity * kUsablePathShare) : std::nullopt;
   admit_to_link(session, claims_, session.is_stream() ? session.link.budget.get_rate() : path_budget);
