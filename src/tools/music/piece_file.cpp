@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <mpg123.h>
+#include <ogg/ogg.h>
 #include <sndfile.h>
 #include <soxr.h>
 #include <strings.h>
@@ -9,6 +10,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <fstream>
 #include <functional>
 #include <memory>
 
@@ -79,6 +81,26 @@ void check_format(const SF_INFO& info) {
   if (info.samplerate < kMinSampleRate || info.samplerate > kMaxSampleRate)
     throw InputError(
         fmt::format("its rate is {} Hz; expected {} to {}", info.samplerate, kMinSampleRate, kMaxSampleRate));
+}
+
+// libsndfile reads only the first stream of a chained Ogg file, such as a recording of a radio station.
+void refuse_chained_ogg(const fs::path& path) {
+  constexpr long kReadSize = 65'536;
+  ogg_sync_state state;
+  ogg_sync_init(&state);
+  const std::unique_ptr<ogg_sync_state, decltype(&ogg_sync_clear)> state_guard(&state, ogg_sync_clear);
+  bool has_data_page = false;
+  for (std::ifstream file(path, std::ios::binary); file;) {
+    ogg_sync_wrote(&state, file.read(ogg_sync_buffer(&state, kReadSize), kReadSize).gcount());
+    for (ogg_page page; const int result = ogg_sync_pageout(&state, &page);) {
+      if (result < 0) continue;
+      if (ogg_page_bos(&page) == 0) {
+        has_data_page = true;
+      } else if (has_data_page) {
+        throw InputError(fmt::format("it is a chain of several Ogg streams; {}", kConversionAdvice));
+      }
+    }
+  }
 }
 
 // Fills the start of a block, and returns the number of samples per channel, which is 0 at the end. Sets `error`
@@ -157,6 +179,7 @@ Piece load_piece(const fs::path& path) try {
   if (file == nullptr)
     throw InputError(fmt::format("it is not an intact WAV, AIFF, FLAC, MP3 or Ogg file; {}", kConversionAdvice));
   check_format(info);
+  if ((info.format & SF_FORMAT_TYPEMASK) == SF_FORMAT_OGG) refuse_chained_ogg(path);
   const bool is_mp3 = (info.format & SF_FORMAT_TYPEMASK) == SF_FORMAT_MPEG;
   return {.name = path.filename(), .samples = is_mp3 ? decode_mp3_file(path, info) : decode_file(file.get(), info)};
 } catch (const InputError& error) {
