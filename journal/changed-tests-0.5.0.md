@@ -225,3 +225,7 @@ external script `air_off_refuses_bundled_camera` calls a bug. It now requires th
   the fault. It now also does so if that viewer's *latest* view stands wholly refused, because the statuses of a view that was
   never in effect lapse when the next is sent. Audience seed 121 has such a spectator: no stream meets its own deadline of 135 ms.
 - `server_dialer_test`'s mock servers now model a standby's rare heartbeats and its activation. No assertion changed.
+## Overload
+
+- `CpuModelTest.SlowTurnsShortenTheHeartbeatIntervalToTheStandby` is replaced by `SuddenLongTurnsCauseNoTakeover`. The extra
+  heartbeats are deleted, and the new test checks their purpose with turns of 120 ms, which they could not bridge.

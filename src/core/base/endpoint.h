@@ -2,12 +2,24 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "core/base/bytes.h"
 #include "core/base/socket_address.h"
 #include "core/base/units.h"
 
 namespace viewcast {
+
+struct LivenessNotice {
+  SocketAddress destination;
+  ByteVector datagram;
+
+  bool operator==(const LivenessNotice&) const = default;
+};
+
+inline constexpr Duration kLivenessDelay = 20ms;
+inline constexpr Duration kLivenessInterval = 10ms;
+inline constexpr Duration kMaxLivenessTime = 450ms;
 
 class DatagramSink {
  public:
@@ -20,6 +32,11 @@ class DatagramSink {
 
   // How long after the `now` of the previous advance its last datagram left.
   [[nodiscard]] virtual Duration get_send_delay() const { return {}; }
+  // How long before the `now` of the current advance the oldest unread datagram may have arrived.
+  [[nodiscard]] virtual Duration get_receive_delay() const { return {}; }
+  // Replaces what the host sends every kLivenessInterval while the process runs but the endpoint is late: from
+  // kLivenessDelay to kMaxLivenessTime after the `now` of the last advance whose datagrams have left.
+  virtual void set_liveness_notices(const std::vector<LivenessNotice>& /*notices*/) {}
 
   // Returns the SocketAddress::socket_id of a socket with a recently chosen source port, for which no NAT can have an
   // old mapping, or 0 if there is none. The socket stays open while datagrams arrive on it.
@@ -41,6 +58,8 @@ class Endpoint {
 
   // The longest interval between two turns that pacing tolerates, if it is shorter than a busy host would choose.
   [[nodiscard]] virtual std::optional<Duration> get_max_turn_interval() const { return std::nullopt; }
+  // The interval between the turns of a busy host that saves the most CPU time, if it is longer than the host's own.
+  [[nodiscard]] virtual Duration get_min_turn_interval() const { return {}; }
 };
 
 }  // namespace viewcast

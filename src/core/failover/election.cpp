@@ -60,8 +60,8 @@ void Election::record_lost_rival(uint64_t term) {
   state_.highest_term = std::max(state_.highest_term, successor_term_);
 }
 
-TimePoint Election::advance(TimePoint now) {
-  observe_silence(now);
+TimePoint Election::advance(TimePoint now, Duration receive_delay) {
+  observe_silence(now, receive_delay);
   Duration interval = kPollInterval;
   for (const Sibling& sibling : std::views::values(siblings_)) {
     if (!sibling.is_serving()) continue;
@@ -83,7 +83,7 @@ TimePoint Election::advance(TimePoint now) {
   return now + interval;
 }
 
-void Election::observe_silence(TimePoint now) {
+void Election::observe_silence(TimePoint now, Duration receive_delay) {
   const Duration elapsed = now - last_poll_time_.value_or(now);
   last_poll_time_ = now;
   timeout_.advance(now);
@@ -92,7 +92,7 @@ void Election::observe_silence(TimePoint now) {
   const Duration step = std::min(elapsed, kMaxObservedStep);
   start_wait_ = std::min(start_wait_ + step, kStartTimeout);
   for (Sibling& sibling : std::views::values(siblings_)) {
-    sibling.silence = std::min(sibling.silence + step, now - sibling.last_receive_time);
+    sibling.silence = std::min(sibling.silence + step, std::max(now - receive_delay - sibling.last_receive_time, 0us));
   }
 }
 

@@ -56,7 +56,6 @@ class Election {
 
   // Another site has followed a sibling with `term` in this gateway's stead, and has lost that sibling.
   void record_lost_rival(uint64_t term);
-  void set_large_audience_size(size_t client_count) { timeout_.set_large_audience_size(client_count); }
   void set_caught_up(bool is_caught_up) { state_.is_caught_up = is_caught_up; }
   // The results of the ReachabilityMonitor.
   void set_reachability(const std::optional<Reachability>& reachability, bool is_replacement_due) {
@@ -69,7 +68,8 @@ class Election {
   void set_stopping() { state_.is_stopping = true; }
 
   // Call it after new input, and at the time that it returns.
-  TimePoint advance(TimePoint now);
+  // The datagrams of the last receive_delay are unread, so that time counts as no sibling's silence.
+  TimePoint advance(TimePoint now, Duration receive_delay = {});
 
   [[nodiscard]] const SiblingState& get_state() const { return state_; }
   [[nodiscard]] const std::map<PeerId, Sibling>& get_siblings() const { return siblings_; }
@@ -86,7 +86,7 @@ class Election {
   [[nodiscard]] bool was_predecessor_isolated() const { return was_predecessor_isolated_; }
 
  private:
-  void observe_silence(TimePoint now);
+  void observe_silence(TimePoint now, Duration receive_delay);
   void record_stall(Duration stall);
   void restart_after_stall();
   [[nodiscard]] bool is_isolated_rival(const Sibling& sibling) const;

@@ -22,10 +22,6 @@ constexpr double kStandbyHandshakeShare = 0.15;
 constexpr BitRate kMinStandbyHandshakeRate = BitRate::from_mbps(1);
 // Handshakes do not pass the pacer. A session that opens behind their standing queue takes half of it for clock offset.
 constexpr double kActiveHandshakeShare = 0.4;
-constexpr Duration kSlowTurnTime = 2ms;
-constexpr Duration kSlowTurnMemory = 200ms;
-// About 130 handshakes a second.
-constexpr BitRate kOverloadedHandshakeRate = BitRate::from_mbps(1);
 
 }  // namespace
 
@@ -46,6 +42,7 @@ void Failover::add_peer(TimePoint now, PeerId peer) {
   if (entry.is_client()) context_.transport.set_heartbeat_interval(peer, client_heartbeat_interval_);
   if (entry.kind != PeerKind::kSibling) return;
   siblings_.insert(peer);
+  liveness_timer_.expire_now();
   announce_state(now, peer);
   is_forest_changed_ = true;
   path_timer_.expire_now();
@@ -91,11 +88,9 @@ void Failover::request_stop(TimePoint now) {
 GatewayRole Failover::advance_election(TimePoint now) {
   if (now < poll_time_) return announced_state_.role;
   for (const PeerId peer : siblings_) {
-    election_.set_last_receive_time(peer, context_.transport.get_last_receive_time(peer));
+    election_.set_last_receive_time(peer, context_.failure_detector.get_sibling_evidence_time(peer));
   }
   election_.set_caught_up(is_caught_up(now));
-  const size_t client_count = reachability_monitor_.get_client_count();
-  election_.set_large_audience_size(client_count >= kLargeAudienceSize ? client_count : 0);
   if (context_.config.site_gateways.size() > 1) {
     reachability_monitor_.advance(now, election_.get_active_reachability(), election_.has_only_declining_candidates());
     election_.set_takeover_declined(reachability_monitor_.declines_takeover());
@@ -104,7 +99,7 @@ GatewayRole Failover::advance_election(TimePoint now) {
   }
   limit_divider_.advance(now);
   election_.record_lost_rival(neighbors_.get_lost_rival_term());
-  poll_time_ = election_.advance(now);
+  poll_time_ = election_.advance(now, context_.failure_detector.get_receive_delay());
   if (election_.get_state() != announced_state_) {
     if (context_.is_serving() && election_.get_state().role.term > context_.role.term) keep_own_state(now);
     announced_state_ = election_.get_state();
@@ -122,10 +117,6 @@ void Failover::apply_config(TimePoint now) {
   update_handshake_limit();
 }
 
-void Failover::set_overloaded(bool is_overloaded) {
-  if (std::exchange(is_overloaded_, is_overloaded) != is_overloaded) update_handshake_limit();
-}
-
 void Failover::update_handshake_limit() {
   const BitRate uplink_capacity = context_.config.uplink_capacity;
   const BitRate active_rate = uplink_capacity * kActiveHandshakeShare;
@@ -133,12 +124,10 @@ void Failover::update_handshake_limit() {
       std::clamp(kMinStandbyHandshakeRate, uplink_capacity * kStandbyHandshakeShare, active_rate / 2);
   const BitRate rate = announced_state_.role.is_active ? active_rate : standby_rate;
   context_.transport.set_handshake_limit(
-      HandshakeLimit{.rate = is_overloaded_ ? std::min(rate, kOverloadedHandshakeRate) : rate,
-                     .exempt_addresses = context_.config.site_gateways});
+      HandshakeLimit{.rate = rate, .exempt_addresses = context_.config.site_gateways});
 }
 
 void Failover::update_client_heartbeats() {
-  // An overloaded gateway has no CPU time for four times the heartbeats.
   const Duration interval = election_.is_role_contested() && !is_overloaded_
                                 ? kContestedHeartbeatInterval
                                 : get_heartbeat_interval(announced_state_.role);
@@ -154,22 +143,19 @@ void Failover::report_client_reachability(TimePoint now) {
   neighbors_.set_client_reachability(reachability_monitor_.count_unreached_client_kinds(now), reachability);
 }
 
-void Failover::record_send_delay(TimePoint now, Duration send_delay) {
-  const bool was_slow = slow_turn_time_.has_value();
-  if (send_delay >= kSlowTurnTime) slow_turn_time_ = now;
-  if (slow_turn_time_ && now > *slow_turn_time_ + kSlowTurnMemory) slow_turn_time_.reset();
-  if (slow_turn_time_.has_value() == was_slow) return;
-  for (const PeerId peer : siblings_) update_sibling_heartbeat(peer);
-}
-
-void Failover::update_sibling_heartbeat(PeerId peer) {
-  const Duration active_interval = slow_turn_time_ ? kSlowTurnTime : Election::kActiveHeartbeatInterval;
-  context_.transport.set_heartbeat_interval(
-      peer, announced_state_.role.is_active ? active_interval : Election::kStandbyHeartbeatInterval);
+std::optional<std::vector<LivenessNotice>> Failover::poll_liveness_notices(TimePoint now) {
+  if (!liveness_timer_.poll_expiry(now)) return std::nullopt;
+  std::vector<LivenessNotice> notices;
+  notices.reserve(siblings_.size());
+  for (const PeerId peer : siblings_)
+    notices.push_back(context_.transport.get_session_table().make_liveness_notice(peer));
+  if (notices == liveness_notices_) return std::nullopt;
+  return liveness_notices_ = std::move(notices);
 }
 
 void Failover::announce_state(TimePoint now, PeerId peer) {
-  update_sibling_heartbeat(peer);
+  context_.transport.set_heartbeat_interval(
+      peer, announced_state_.role.is_active ? Election::kActiveHeartbeatInterval : Election::kStandbyHeartbeatInterval);
   context_.send_state(now, peer, Topic::kSiblingState, announced_state_);
 }
 
@@ -207,7 +193,8 @@ void Failover::replicate_state(TimePoint now) {
     const PathReplica replica{.site_seed = context_.transport.get_site_seed(), .paths = neighbors_.save_paths()};
     for (const PeerId peer : siblings_) context_.send_state(now, peer, Topic::kPathReplica, replica, false);
   }
-  if (now >= forest_send_time_ + (is_forest_changed_ ? kChangedForestInterval : kUnchangedForestInterval)) {
+  if (now >= forest_send_time_ + (is_forest_changed_ && !context_.throttle.is_on() ? kChangedForestInterval
+                                                                                   : kUnchangedForestInterval)) {
     send_forest_replica(now, false);
   }
 }

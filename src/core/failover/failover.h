@@ -26,12 +26,10 @@ class Failover {
   void receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes);
   // Call it when the configuration has changed.
   void apply_config(TimePoint now);
-  // An overloaded gateway starts fewer handshakes, which would take the CPU time of the viewers that it serves.
-  void set_overloaded(bool is_overloaded);
-  // A turn's datagrams leave when it ends, so a long turn without a heartbeat adds to the silence of the next one.
-  // After a send_delay of 2 ms, the active gateway therefore sends its siblings a heartbeat in every such turn for a
-  // while.
-  void record_send_delay(TimePoint now, Duration send_delay);
+  // An overloaded gateway has no CPU time for the heartbeats of a contested role.
+  void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
+  // The notices that tell the siblings that this gateway is busy. Empty unless they have changed since the last call.
+  std::optional<std::vector<LivenessNotice>> poll_liveness_notices(TimePoint now);
   void request_stop(TimePoint now);
   // The Forest changed in a way that a successor must know.
   void mark_forest_changed() { is_forest_changed_ = true; }
@@ -65,7 +63,6 @@ class Failover {
   [[nodiscard]] Duration get_client_heartbeat_interval() const { return client_heartbeat_interval_; }
 
  private:
-  void update_sibling_heartbeat(PeerId peer);
   void announce_state(TimePoint now, PeerId peer);
   void send_forest_replica(TimePoint now, bool is_final);
   void keep_own_state(TimePoint now);
@@ -96,7 +93,8 @@ class Failover {
 
   std::optional<TimePoint> stop_request_time_;
   TimePoint drain_end_time_ = kNever;
-  std::optional<TimePoint> slow_turn_time_;  // The newest, while it shortens the heartbeat interval.
+  std::vector<LivenessNotice> liveness_notices_;
+  IntervalTimer liveness_timer_{1s};  // A session may move to another address.
   bool is_overloaded_ = false;
   bool has_handed_over_ = false;
   bool is_site_leaving_ = false;

@@ -27,9 +27,6 @@ constexpr Duration kStandbyPathConfirmationTime = 4s;
 constexpr Duration kStandbyReplyTimeout = 1s;
 // Of a large audience.
 constexpr size_t kPingedViewerCount = 8;
-constexpr int kAllowancePerPollDelay = 10;
-constexpr int kAllowanceDecayRatio = 5;
-constexpr Duration kMaxBusyAllowance = 1s;
 // A standby's heartbeat, the viewer's next one, and the loss of either.
 constexpr Duration kUnpingedViewerTimeout = 4 * kClientHeartbeatInterval;
 
@@ -94,7 +91,6 @@ void ReachabilityMonitor::advance(TimePoint now, const std::optional<Reachabilit
   has_declining_standbys_ = has_declining_standbys;
   is_replacement_due_ = false;
   if (!poll_timer_.poll_expiry(now)) return;
-  measure_poll_delay(now);
   ping_nearest_gateway(now);
   missing_sites_.advance(now, active_reachability ? active_reachability->sites : std::span<const SiteId>(),
                          remote_gateways_);
@@ -114,14 +110,6 @@ void ReachabilityMonitor::advance(TimePoint now, const std::optional<Reachabilit
   if (has_declining_standbys_ &&
       std::ranges::none_of(remote_gateways_, [&](PeerId peer) { return has_recent_reply(now, peer, kSiteTimeout); }))
     wait_start_time_ = now;
-}
-
-void ReachabilityMonitor::measure_poll_delay(TimePoint now) {
-  const Duration elapsed = now - std::min(now, std::exchange(poll_time_, now));
-  busy_allowance_ = std::clamp(std::max(busy_allowance_ - (elapsed / kAllowanceDecayRatio),
-                                        (elapsed - (2 * kPollInterval)) * kAllowancePerPollDelay),
-                               0us, kMaxBusyAllowance);
-  if (clients_.size() < kLargeAudienceSize || !context_.is_serving()) busy_allowance_ = {};
 }
 
 bool ReachabilityMonitor::is_isolated(TimePoint now) const {
@@ -246,8 +234,8 @@ Reachability ReachabilityMonitor::measure_clients(TimePoint now) {
     if (client.is_guest || (is_comparing_ && now < client.connect_time + kMaxConnectionSkew)) continue;
     if (!client.is_camera && has_large_audience() && pinged_viewer_count == kPingedViewerCount) {
       const TimePoint send_time = context_.transport.get_acknowledged_send_time(peer);
-      has_recent_acknowledgement |= !is_comparing_ && now < send_time + kClientTimeout + busy_allowance_;
-      if (now < send_time + kUnpingedViewerTimeout) ++unpinged_viewer_count;
+      has_recent_acknowledgement |= !is_comparing_ && now < send_time + kClientTimeout + get_allowance();
+      if (now < send_time + kUnpingedViewerTimeout + get_allowance()) ++unpinged_viewer_count;
       continue;
     }
     const bool is_reached = check_client(now, peer, client);
@@ -270,7 +258,7 @@ bool ReachabilityMonitor::check_client(TimePoint now, PeerId peer, Client& clien
     client.ping_time = now;
     context_.transport.request_acknowledgement(now, peer);
   }
-  return now < expiry_time + busy_allowance_;
+  return now < expiry_time + get_allowance();
 }
 
 // Whether only remote standbys reply to the comparison's pings; on a congested line, active gateways reply as late as
@@ -335,7 +323,7 @@ bool ReachabilityMonitor::check_other_sites(TimePoint now) {
   if (is_ping_due && (is_comparing_ || !is_reached())) {
     for (const PeerId peer : remote_gateways_) transport.request_acknowledgement(now, peer);
   }
-  return now < site_evidence_.acknowledgement_time + kSiteTimeout + busy_allowance_;
+  return now < site_evidence_.acknowledgement_time + kSiteTimeout + get_allowance();
 }
 
 }  // namespace viewcast

@@ -54,8 +54,6 @@ class ReachabilityMonitor {
   // Empty unless this gateway serves the site.
   [[nodiscard]] const std::optional<Reachability>& get_reachability() const { return reachability_; }
   [[nodiscard]] bool is_replacement_due() const { return is_replacement_due_; }
-  // With guests.
-  [[nodiscard]] size_t get_client_count() const { return clients_.size(); }
   // See PathHealth. False while the sibling reaches several sites, where the MissingSiteMonitor decides.
   [[nodiscard]] bool declines_takeover() const { return declines_takeover_; }
   // Whether this gateway serves the site, knows of other sites, and has reached none for the confirmation time.
@@ -80,7 +78,6 @@ class ReachabilityMonitor {
     [[nodiscard]] bool is_counted_viewer() const { return !is_camera && !is_guest; }
   };
 
-  void measure_poll_delay(TimePoint now);
   void compare_reachability(TimePoint now, const std::optional<Reachability>& active_reachability);
   [[nodiscard]] Reachability estimate_upper_bound(TimePoint now) const;
   bool check_missing_clients(TimePoint now, const std::optional<Reachability>& active_reachability);
@@ -90,6 +87,10 @@ class ReachabilityMonitor {
   [[nodiscard]] bool is_site_representative(TimePoint now, PeerId peer) const;
   [[nodiscard]] bool is_client_heard(TimePoint now, PeerId peer) const;
   [[nodiscard]] bool has_large_audience() const { return viewer_count_ >= kLargeAudienceSize; }
+  // A standby must be better without it, since it would be as late once it is active.
+  [[nodiscard]] Duration get_allowance() const {
+    return context_.is_serving() ? context_.failure_detector.get_allowance() : 0us;
+  }
   Reachability measure_clients(TimePoint now);
   bool check_client(TimePoint now, PeerId peer, Client& client);
   bool check_other_sites(TimePoint now);
@@ -102,9 +103,6 @@ class ReachabilityMonitor {
   const NeighborTable& neighbors_;
   MissingSiteMonitor missing_sites_;
   IntervalTimer poll_timer_;
-  // What the timeouts grow by while a large audience makes the polls late, since a ping and its reply are late too.
-  Duration busy_allowance_{};
-  TimePoint poll_time_ = kNever;
   IntervalTimer site_timer_;
   IntervalTimer nearest_search_timer_;
   IntervalTimer nearest_ping_timer_;

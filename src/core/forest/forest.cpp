@@ -21,6 +21,8 @@ namespace {
 
 constexpr Duration kUpdateInterval = 20ms;
 constexpr Duration kMinUpdateInterval = 2ms;
+constexpr Duration kThrottledUpdateInterval = 90ms;
+constexpr int kThrottledTopologyFactor = 4;
 // An update visits every node and request, for about 3 us each. In a large space some message always requests
 // one, so this interval keeps updates near a twentieth of a core. See journal/host-model.md.
 constexpr Duration kUpdateIntervalPerEntry = 50us;
@@ -52,13 +54,16 @@ class Forest::Implementation {
   void request_update() { is_update_requested_ = true; }
 
   [[nodiscard]] TimePoint get_update_time() const {
+    if (site_.is_throttled) return update_time_ + (kThrottledUpdateInterval * (is_update_requested_ ? 1 : 2));
     return std::min(update_time_ + (is_update_requested_ ? min_update_interval_ : kUpdateInterval),
                     router_.get_plan_time());
   }
 
   [[nodiscard]] Duration get_topology_interval() const {
-    return is_topology_stale_ ? kUpdateInterval
-                              : kTopologyIntervalPerNeighbor * std::clamp<int64_t>(std::ssize(site_.neighbors), 12, 50);
+    return is_topology_stale_
+               ? kUpdateInterval
+               : kTopologyIntervalPerNeighbor * std::clamp<int64_t>(std::ssize(site_.neighbors), 12, 50) *
+                     (site_.is_throttled ? kThrottledTopologyFactor : 1);
   }
 
   void remove_neighbor(SiteId neighbor) {
@@ -258,6 +263,13 @@ void Forest::set_site_capacity(BitRate uplink_capacity, BitRate downlink_capacit
 
 void Forest::set_uplink_offered(bool is_offered) {
   implementation_->site_.is_uplink_offered = is_offered;
+}
+
+void Forest::set_cpu_shortage(bool is_throttled, Duration allowance) {
+  SiteState& site = implementation_->site_;
+  site.is_throttled = is_throttled;
+  // The parent is probably throttled too.
+  site.timeout_allowance = allowance + (is_throttled ? 2 * kThrottledUpdateInterval : 0us);
 }
 
 void Forest::set_clock_margins(Duration margin, const std::map<SiteId, Duration>& source_margins) {

@@ -28,6 +28,9 @@ class Forest {
   void set_neighbor_path(TimePoint now, SiteId neighbor, const NeighborPath& path);
   // False while the gateway sends no frames, so that no other site chooses it as a relay.
   void set_uplink_offered(bool is_offered);
+  // While throttled, the Forest updates and advertises less often, and moves no track that flows. `allowance` is added
+  // to the timeouts of requests and frames.
+  void set_cpu_shortage(bool is_throttled, Duration allowance);
   // What a viewer takes off a remote frame's deadline for clock error, beyond FrameInfo::clock_error. `margin` holds
   // for the sources that source_margins lacks.
   void set_clock_margins(Duration margin, const std::map<SiteId, Duration>& source_margins);

@@ -18,6 +18,7 @@ constexpr Duration kMinPeeringInterval = 100ms;
 constexpr float kUrgentBidFactor = 1.4F;
 constexpr Duration kMinSendInterval = 30ms;
 constexpr Duration kMaxSendInterval = 4s;
+constexpr int kThrottledIntervalFactor = 16;
 // Idle sessions' heartbeats grow with the space. Above this many neighbours, the topics' share of the uplink shrinks to
 // make room for them. See journal/control-bytes.md.
 constexpr size_t kFullShareNeighborCount = 64;
@@ -284,7 +285,9 @@ size_t Outbox::send_value(TimePoint now, SiteId id, Channel& channel, Topic topi
 TimePoint Outbox::get_next_send_time(TimePoint now, size_t sent_size) const {
   const double size_ratio = std::max(static_cast<double>(site_.neighbors.size()) / kFullShareNeighborCount, 1.0);
   const BitRate budget = std::max(site_.uplink_capacity * (kTopicUplinkShare / std::sqrt(size_ratio)), kMinTrackRate);
-  return now + std::clamp(budget.get_transfer_time(static_cast<double>(sent_size)), kMinSendInterval, kMaxSendInterval);
+  return now + std::min(std::max(budget.get_transfer_time(static_cast<double>(sent_size)), kMinSendInterval) *
+                            (site_.is_throttled ? kThrottledIntervalFactor : 1),
+                        kMaxSendInterval);
 }
 
 }  // namespace viewcast

@@ -47,6 +47,7 @@ void resolve_level_conflict(RequestIssuer& issuer, TimePoint now, TreeNode& node
 bool has_failed(const SiteState& site, TimePoint now, const TreeNode& node, const ParentRequest& request) {
   const Neighbor& parent = site.neighbors.at(request.parent);
   if (is_silent(parent, now)) return true;
+  now -= site.timeout_allowance;
   if (request.answer.verdict == Verdict::kUnanswered)
     return now - request.request_time > parent.path.get_round_trip_time() + kAnswerTimeout;
   if (request.answer.verdict == Verdict::kPending) return now - request.verdict_time > kPendingTimeout;

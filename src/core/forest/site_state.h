@@ -112,6 +112,8 @@ struct SiteState {
   std::map<SiteId, Duration> source_clock_margins;  // They replace clock_margin.
   std::map<SiteId, Duration> delay_errors;          // As in Forest::set_delay_errors.
   bool is_uplink_offered = true;
+  bool is_throttled = false;  // These two are the arguments of Forest::set_cpu_shortage.
+  Duration timeout_allowance{};
   BitRate uplink_capacity;
   BitRate downlink_capacity;
   Resource uplink;

@@ -59,7 +59,7 @@ void attach_node(SiteState& site, RequestIssuer& issuer, TimePoint now, TreeNode
       join_tree(site, issuer, now, node);
       break;
     case SubscriptionState::kFlowing:
-      review_parent(site, issuer, now, node);
+      if (!site.is_throttled) review_parent(site, issuer, now, node);
       if (node.subscription.get_replacement() != nullptr) site.optional_downlink_rate -= node.descriptor.rate;
       break;
     case SubscriptionState::kRequested:

@@ -8,8 +8,8 @@
 //  4. retained streams.
 // So an overloaded gateway first sheds upper layers, and then refuses the viewers that came last.
 //
-// The handshakes of an arriving audience saturate the loop for a second or two. That sheds nothing while frames are
-// still in time.
+// Handshakes rank between those two steps. While a crowd arrives at a saturated loop, no upper layer is sent. If frames
+// are late even so, the NewcomerGate closes. Only a loop that stays saturated without handshakes refuses whole viewers.
 #pragma once
 
 #include <optional>
@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "core/gateway/last_hop_admission.h"
+#include "core/gateway/newcomer_gate.h"
 #include "core/last_hop/cpu_budget.h"
 
 namespace viewcast {
@@ -48,6 +49,12 @@ class CpuAdmission {
   void record_load(double busy_share, Duration batch_wait);
   // Whether claims are refused, or soon will be.
   [[nodiscard]] bool is_overloaded() const { return cutoff_ || is_batch_wait_long_; }
+  // For a gateway that is a standby, or has few viewers.
+  void record_no_load();
+  // Whether to start a handshake with a viewer that claims viewer_class.
+  bool accept_newcomer(ViewerClass viewer_class, size_t queued_hello_count) {
+    return gate_.accept_newcomer(queued_hello_count, viewer_class < claim_sums_.lowest_served_class);
+  }
   void add_claims(const CpuViewer& viewer);
   // Sets the cutoff for the claims that were added since the previous call.
   void update_cutoff();
@@ -59,15 +66,37 @@ class CpuAdmission {
  private:
   using Key = std::array<uint64_t, 4>;
 
+  struct ClaimSums {
+    BitRate rate;
+    BitRate base_rate;          // Of layer 0 of the ranked streams.
+    BitRate inside_upper_rate;  // It precedes the base_rate of outside viewers.
+    bool has_outside_viewer = false;
+    ViewerClass lowest_served_class = ViewerClass::kInside;
+
+    // The least rate at which no viewer is refused.
+    [[nodiscard]] BitRate get_essential_rate() const {
+      return base_rate + (has_outside_viewer ? inside_upper_rate : BitRate());
+    }
+  };
+  // What the arrival of viewers means for the next cutoff.
+  enum class Arrivals : uint8_t {
+    kNone,
+    kSome,     // Their handshakes add to the load, so no viewer is refused.
+    kWaiting,  // Some are deferred, so no upper layer is sent.
+    kCrowd,    // Both.
+  };
+
   static Key get_key(const CpuViewer& viewer, size_t index, uint8_t layer);
 
   BitRate layer_cost_;
   CpuBudget budget_;
-  std::vector<std::pair<Key, BitRate>> claims_;  // Only while the budget is limited.
+  std::vector<std::pair<Key, BitRate>> claims_;  // Only while the budget may be limited.
   size_t busy_sample_count_ = 0;
   bool is_batch_wait_long_ = false;
-  BitRate added_rate_;
-  BitRate requested_rate_;
+  NewcomerGate gate_;
+  Arrivals arrivals_ = Arrivals::kNone;
+  ClaimSums added_sums_;
+  ClaimSums claim_sums_;  // Of the last cutoff.
   BitRate admitted_rate_;
   std::optional<Key> cutoff_;  // The first refused claim.
 };

@@ -9,6 +9,11 @@
 namespace viewcast {
 namespace {
 
+constexpr Duration kThrottledControlInterval = 90ms;
+// Both are below kLivenessDelay.
+constexpr Duration kThrottledTurnInterval = 10ms;
+constexpr Duration kThrottledStandbyTurnInterval = 15ms;
+
 TransportConfig make_transport_config(const GatewayConfig& config, uint64_t seed) {
   return {.uplink_capacity = config.uplink_capacity,
           .downlink_capacity = config.downlink_capacity,
@@ -38,28 +43,52 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
   friend class Gateway;
 
   TimePoint advance(TimePoint now) {
-    context_.shedder.record_turn(now);
-    // The extra heartbeats cost CPU time, and by the first step of shedding the election timeout has grown.
-    if (has_load_reports_)
-      parts_.failover.record_send_delay(now, context_.shedder.is_shedding() ? 0us : sink_.get_send_delay());
+    context_.shedder.record_turn(now, get_min_turn_interval());
+    context_.failure_detector.record_turn(now, sink_.get_receive_delay());
     lifecycle_.advance(now);
     if (lifecycle_.is_stopped()) return kNever;
+    if (const auto notices = parts_.failover.poll_liveness_notices(now)) sink_.set_liveness_notices(*notices);
     if (std::exchange(has_new_last_hop_, false)) add_in_process_viewers(now);
-    parts_.time.advance(now);
-    if (context_.is_serving() && margin_timer_.poll_expiry(now)) {
-      context_.forest->set_clock_margins(parts_.time.get_deadline_margin(), parts_.time.get_deadline_margins());
-      context_.forest->set_delay_errors(parts_.time.compute_delay_errors());
-    }
+    const bool is_control_due = !context_.throttle.is_on() || control_timer_.poll_expiry(now);
+    if (is_control_due) update_clocks(now);
     follow_access(now);
+    if (is_control_due) update_demand(now);
+    const TimePoint forest_time = is_control_due && context_.is_serving() ? context_.forest->advance(now) : kNever;
+    const TimePoint viewer_time = parts_.viewers.update_viewers(now);
+    const TimePoint edge_time = parts_.edges.update_edges(now);
+    update_browsers(now);
+    if (is_control_due) advance_services(now);
+    parts_.failover.report_uplink_usage(now);
+    const TimePoint data_time = parts_.data_tracks.advance(now, parts_.failover.get_predecessor_time());
+    const TimePoint transport_time = transport_.advance(now);
+    // The election's poll also paces the parts whose timers are coarser.
+    return std::max(now + 1us, std::min({forest_time, viewer_time, edge_time, data_time, transport_time,
+                                         parts_.failover.get_next_time()}));
+  }
+
+  [[nodiscard]] Duration get_min_turn_interval() const {
+    if (!context_.throttle.is_on()) return {};
+    return context_.is_serving() ? kThrottledTurnInterval : kThrottledStandbyTurnInterval;
+  }
+
+  void update_clocks(TimePoint now) {
+    parts_.time.advance(now);
+    if (!context_.is_serving() || !margin_timer_.poll_expiry(now)) return;
+    context_.forest->set_clock_margins(parts_.time.get_deadline_margin(), parts_.time.get_deadline_margins());
+    context_.forest->set_delay_errors(parts_.time.compute_delay_errors());
+  }
+
+  // The inputs of the Forest.
+  void update_demand(TimePoint now) {
     parts_.neighbors.advance(now);
+    follow_cpu_shortages();
     parts_.cameras.advance(now);
     parts_.browsers.update_demand();
     parts_.viewers.update_demand(now);
     parts_.edges.update_demand(now);
-    const TimePoint forest_time = context_.is_serving() ? context_.forest->advance(now) : kNever;
-    const TimePoint viewer_time = parts_.viewers.update_viewers(now);
-    const TimePoint edge_time = parts_.edges.update_edges(now);
-    update_browsers(now);
+  }
+
+  void advance_services(TimePoint now) {
     parts_.keyframes.advance(now);
     parts_.advisor.advance(now);
     parts_.failover.replicate_state(now);
@@ -69,12 +98,6 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     parts_.membership.advance(now);
     parts_.dial_planner.advance(now);
     if (parts_.status_exchange.advance(now)) parts_.status_exchange.send_status(now, get_status(now));
-    parts_.failover.report_uplink_usage(now);
-    const TimePoint data_time = parts_.data_tracks.advance(now, parts_.failover.get_predecessor_time());
-    const TimePoint transport_time = transport_.advance(now);
-    // The election's poll also paces the parts whose timers are coarser.
-    return std::max(now + 1us, std::min({forest_time, viewer_time, edge_time, data_time, transport_time,
-                                         parts_.failover.get_next_time()}));
   }
 
   [[nodiscard]] GatewayStatus get_status(TimePoint now) const {
@@ -90,6 +113,26 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     if (parts_.access.poll_changes(now) || has_air_changed) parts_.viewers.mark_viewers_changed();
     if (has_air_changed) parts_.membership.update_own_record();
     if (has_air_changed) parts_.browsers.mark_access_changed();
+  }
+
+  // Which sites lack CPU time decides the causes in the statuses.
+  void follow_cpu_shortages() {
+    if (context_.is_cpu_full()) {
+      context_.cpu_full_sites.insert(context_.site);
+    } else {
+      context_.cpu_full_sites.erase(context_.site);
+    }
+    if (reported_cpu_full_sites_ == context_.cpu_full_sites) return;
+    reported_cpu_full_sites_ = context_.cpu_full_sites;
+    for (const TreeNodeStatus& node :
+         context_.forest ? context_.forest->get_tree_nodes() : std::vector<TreeNodeStatus>())
+      mark_stream_changed(node.track.get_stream());
+  }
+
+  void mark_stream_changed(StreamId stream) {
+    parts_.viewers.mark_stream_changed(stream);
+    parts_.edges.mark_statuses_changed();
+    parts_.browsers.mark_stream_changed(stream);
   }
 
   void attach_last_hop(LastHopSink& sink) {
@@ -117,6 +160,10 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     if (std::exchange(counts_browser_, has_browser) == has_browser) return;
     has_browser ? parts_.failover.add_peer(now, BrowserService::kInsidePeer)
                 : parts_.failover.remove_peer(BrowserService::kInsidePeer);
+  }
+
+  bool accept_viewer_hello(TimePoint /*now*/, const ViewerHello& hello) override {
+    return parts_.viewers.accept_hello(hello);
   }
 
   void on_peer_connected(TimePoint now, PeerId peer, const Identity& identity) override {
@@ -268,9 +315,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
   }
 
   void on_track_state_changed(TimePoint /*now*/, TrackId track, StreamState /*state*/) override {
-    parts_.viewers.mark_stream_changed(track.get_stream());
-    parts_.edges.mark_statuses_changed();
-    parts_.browsers.mark_stream_changed(track.get_stream());
+    mark_stream_changed(track.get_stream());
     parts_.failover.mark_forest_changed();
   }
 
@@ -293,16 +338,17 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
   }
 
   GatewayConfig config_;
-  const DatagramSink& sink_;
+  DatagramSink& sink_;
   Random random_;
   Transport transport_;
   GatewayContext context_;
   GatewayParts parts_;
   Lifecycle lifecycle_;
   GatewayWork work_;
-  bool has_load_reports_ = false;  // The host measures its loop.
+  std::set<SiteId> reported_cpu_full_sites_;
   bool has_new_last_hop_ = false;
   bool counts_browser_ = false;
+  IntervalTimer control_timer_{kThrottledControlInterval};
   IntervalTimer margin_timer_{context_.frame_period};
   std::function<void(TimePoint, const FrameInfo&)> frame_observer_;
 };
@@ -323,6 +369,10 @@ TimePoint Gateway::advance(TimePoint now) {
 
 std::optional<Duration> Gateway::get_max_turn_interval() const {
   return implementation_->transport_.get_max_turn_interval();
+}
+
+Duration Gateway::get_min_turn_interval() const {
+  return implementation_->get_min_turn_interval();
 }
 
 void Gateway::update_config(TimePoint now, const GatewayConfig& config) {
@@ -352,10 +402,13 @@ void Gateway::record_reference_reading(const ReferenceReading& reading) {
   implementation_->parts_.time.record_reading(reading);
 }
 
-void Gateway::record_cpu_load(double busy_share) {
+void Gateway::record_cpu_load(const CpuLoad& load) {
   GatewayParts& parts = implementation_->parts_;
-  implementation_->has_load_reports_ = true;
-  parts.viewers.record_cpu_load(busy_share);
+  GatewayContext& context = implementation_->context_;
+  context.failure_detector.record_load(load.busy_share);
+  context.throttle.record_load(load, parts.neighbors.get_connected_sites().size());
+  context.transport.set_delta_coding(!context.throttle.is_on());
+  parts.viewers.record_cpu_load(load);
   parts.failover.set_overloaded(parts.viewers.is_overloaded());
 }
 

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "core/base/cpu_load.h"
 #include "core/base/endpoint.h"
 #include "core/base/frame_info.h"
 #include "core/gateway_context/gateway_config.h"
@@ -42,6 +43,7 @@ class Gateway final : public Endpoint {
   void receive_datagram(TimePoint now, const SocketAddress& source, MutableByteSpan datagram) override;
   TimePoint advance(TimePoint now) override;
   [[nodiscard]] std::optional<Duration> get_max_turn_interval() const override;
+  [[nodiscard]] Duration get_min_turn_interval() const override;
 
   // Adopts the layout, addresses, peers, rates and deadline. The site's name, the number
   // of its gateways, gateway_index and frames_per_second must be unchanged. May precede the first advance.
@@ -51,8 +53,8 @@ class Gateway final : public Endpoint {
   void set_reference_store(TimePoint now, ByteSpan stored_snapshot, std::function<void(ByteSpan)> store_snapshot);
   // May precede the first advance.
   void record_reference_reading(const ReferenceReading& reading);
-  // busy_share is the part of the last kLoadInterval in which the host's loop did not wait for an event.
-  void record_cpu_load(double busy_share);
+  // Call it every kLoadInterval.
+  void record_cpu_load(const CpuLoad& load);
   // A reading implies TimeSourceState::kPresent.
   void set_time_source_state(TimeSourceState state);
 

@@ -9,13 +9,10 @@
 namespace viewcast {
 namespace {
 
-constexpr Duration kSiteSilenceTimeout = 500ms;
 // A relay withdraws a route at most 1.3 s after its last packet from the source.
 constexpr Duration kMaxStaleRouteTime = 1500ms;
 // After a gap of this length between two turns, what the gateway knows of other sites may be outdated.
 constexpr Duration kMinStallDuration = 500ms;
-// Even a standby sends a heartbeat within this time.
-constexpr Duration kMaxHeartbeatInterval = 1300ms;
 
 }  // namespace
 
@@ -44,10 +41,28 @@ bool ViewStatusBuilder::has_recent_source_frames(TimePoint now, StreamId stream)
   const Duration silence = now - receive_time;
   const bool is_silent_since_resume =
       stream.site != context_.site && receive_time <= resume_time_ && now < resume_time_ + kMaxStaleRouteTime;
-  const bool has_lost_session = silence > kMaxHeartbeatInterval && silence < kMaxHeartbeatInterval + kMaxStaleRouteTime;
+  const bool has_lost_session = silence > kMaxHeartbeatGap && silence < kMaxHeartbeatGap + kMaxStaleRouteTime;
   const bool may_be_down = has_lost_session || is_silent_since_resume ||
-                           (site_down_times_.contains(stream.site) && silence >= kSiteSilenceTimeout);
+                           (site_down_times_.contains(stream.site) && silence >= kFastLinkTimeout);
   return !may_be_down && context_.forest->has_recent_source_frames(stream);
+}
+
+// A site without CPU time offers no uplink, and its frames are late. The Forest sees only those symptoms.
+SiteId ViewStatusBuilder::find_cpu_full_sender(TrackId track, const TrackStatus& status) const {
+  const std::set<SiteId>& sites = context_.cpu_full_sites;
+  if (sites.empty()) return SiteId::kNone;
+  const RefusalCause cause = status.detail.cause;
+  if (cause == RefusalCause::kUplinkFull || cause == RefusalCause::kLinkFull)
+    return sites.contains(status.detail.site) ? status.detail.site : SiteId::kNone;
+  if (cause != RefusalCause::kNoFrames && (cause != RefusalCause::kNone || status.state != StreamState::kFlowing))
+    return SiteId::kNone;
+  const Forest& forest = *context_.forest;
+  const SiteId parent = forest.get_parent(track);
+  for (const SiteId site :
+       {parent != SiteId::kNone ? parent : forest.get_route_relay(track.site), track.site, context_.site}) {
+    if (sites.contains(site)) return site;
+  }
+  return SiteId::kNone;
 }
 
 StreamStatus ViewStatusBuilder::get_stream_status(TimePoint now, StreamId stream, const ViewRequest& request,
@@ -74,11 +89,14 @@ StreamStatus ViewStatusBuilder::get_stream_status(TimePoint now, StreamId stream
     const RefusalCause cause = layer.status.detail.cause;
     if ((cause == RefusalCause::kSiteDown ||
          (cause == RefusalCause::kPathTooLong && !forest.has_neighbor(stream.site))) &&
-        now < context_.transport.find_last_receive_time(stream.site) + kSiteSilenceTimeout) {
+        !context_.failure_detector.has_expired(now, context_.transport.find_last_receive_time(stream.site),
+                                               kFastLinkTimeout)) {
       layer.status.detail = RefusalDetail::make_no_frames(
           stream.site, context_.site,
           history == nullptr ? 0s : std::chrono::floor<std::chrono::seconds>(now - history->newest.capture_time));
     }
+    if (const SiteId site = find_cpu_full_sender(track, layer.status); site != SiteId::kNone)
+      layer.status.detail = RefusalDetail::make_cpu_full(site);
     if (!descriptors.empty()) layer.descriptor = &descriptors[track.layer];
     const Duration period = layer.descriptor == nullptr ? context_.frame_period : layer.descriptor->period;
     if (history != nullptr && now < history->newest.capture_time + context_.config.deadline + (2 * period)) {

@@ -34,6 +34,7 @@ class ViewStatusBuilder {
 
  private:
   [[nodiscard]] bool has_recent_source_frames(TimePoint now, StreamId stream) const;
+  [[nodiscard]] SiteId find_cpu_full_sender(TrackId track, const TrackStatus& status) const;
   [[nodiscard]] StreamStatus get_stream_status(TimePoint now, StreamId stream, const ViewRequest& request,
                                                uint8_t last_hop_limit, BitRate last_hop_capacity,
                                                LimitCause limit_cause) const;

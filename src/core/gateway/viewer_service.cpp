@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "core/base/error.h"
+#include "core/base/location_rules.h"
 #include "core/privacy/access_control.h"
 #include "core/wire/view_request.h"
 
@@ -17,8 +18,6 @@ constexpr Duration kStreamChangeInterval = 100ms;
 // Sending more viewers the frames that they have missed in a takeover would make the newest frames late.
 constexpr size_t kMaxCatchUpViewerCount = 400;
 constexpr size_t kMaxTurnStatusCount = 128;
-// A silent viewer gets no frames and has no demand. Its session, and with it its view, stays for longer.
-constexpr Duration kPauseTimeout = 3s;
 // From a view request until the Forest has judged its streams by its deadline.
 constexpr Duration kMaxDemandDelay = 100ms;
 
@@ -39,6 +38,15 @@ ViewerService::ViewerService(GatewayContext& context, const SiteDirectory& direc
       demand_(context, status_builder_),
       poll_timer_(kPollInterval),
       stream_change_timer_(kStreamChangeInterval) {}
+
+bool ViewerService::accept_hello(const ViewerHello& hello) {
+  const GatewayConfig& config = context_.config;
+  ViewerClass viewer_class = hello.is_guest ? ViewerClass::kGuest : ViewerClass::kOutside;
+  if (locate_address(hello.source, hello.is_guest, config.local_networks, config.lan_addresses) !=
+      AddressLocation::kOutside)
+    viewer_class = ViewerClass::kInside;
+  return admission_.get_cpu_admission().accept_newcomer(viewer_class, hello.queued_hello_count);
+}
 
 void ViewerService::add_viewer(PeerId peer) {
   viewers_[peer].arrival_index = next_arrival_index_++;
@@ -110,12 +118,14 @@ void ViewerService::reset_service(TimePoint now) {
   demand_.mark_streams_changed();
 }
 
-void ViewerService::record_cpu_load(double busy_share) {
+void ViewerService::record_cpu_load(const CpuLoad& load) {
+  if (!context_.is_serving() || !has_large_audience()) admission_.get_cpu_admission().record_no_load();
   // A large audience is itself the load, and the CpuAdmission sheds it by viewer.
-  if (context_.is_serving() && !has_large_audience()) return context_.shedder.record_load(busy_share);
+  if (context_.is_serving() && !has_large_audience())
+    return context_.shedder.record_load(load, context_.throttle.is_on());
   context_.shedder = {};
   if (!context_.is_serving()) return;
-  admission_.get_cpu_admission().record_load(busy_share, context_.transport.take_max_batch_wait());
+  admission_.get_cpu_admission().record_load(load.busy_share, context_.transport.take_max_batch_wait());
   poll_timer_.expire_now();
 }
 
@@ -178,7 +188,7 @@ void ViewerService::poll_viewer(TimePoint now, PeerId peer, NativeViewer& viewer
   if (hidden_streams != viewer.hidden_streams) demand_.mark_weights_changed();
   viewer.hidden_streams = std::move(hidden_streams);
   if (!viewer.is_told_cpu_full() && may_status_be_stale(peer, viewer, request)) changed_viewers_.insert(peer);
-  const bool is_paused = now > context_.transport.get_last_receive_time(peer) + kPauseTimeout;
+  const bool is_paused = context_.failure_detector.is_silent(now, peer, kViewerTimeout);
   if (std::exchange(viewer.is_paused, is_paused) == is_paused) return;
   changed_viewers_.insert(peer);
   demand_.mark_weights_changed();

@@ -21,13 +21,15 @@ class ViewerService {
   ViewerService(GatewayContext& context, const SiteDirectory& directory, const TrackMonitor& monitor,
                 ViewerForwarder& forwarder);
 
+  // See SessionListener::accept_viewer_hello.
+  bool accept_hello(const ViewerHello& hello);
   void add_viewer(PeerId peer);
   void remove_viewer(TimePoint now, PeerId peer);
   void receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes);
   // Call it when the Forest was created or destroyed.
   void reset_service(TimePoint now);
   void mark_viewers_changed();
-  void record_cpu_load(double busy_share);
+  void record_cpu_load(const CpuLoad& load);
   [[nodiscard]] bool is_overloaded() const {
     return context_.is_serving() && has_large_audience() && admission_.get_cpu_admission().is_overloaded();
   }

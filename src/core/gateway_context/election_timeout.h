@@ -26,11 +26,6 @@ class ElectionTimeout {
     stalls_[0] = std::max(stalls_[0], stall);
   }
 
-  // Some turns of the active gateway examine every client.
-  void set_large_audience_size(size_t client_count) {
-    audience_time_ = kTimePerClient * static_cast<int64_t>(client_count);
-  }
-
   void advance(TimePoint now) {
     if (now < window_end_time_) return;
     window_end_time_ = now + kWindow;
@@ -40,18 +35,16 @@ class ElectionTimeout {
   [[nodiscard]] Duration get_timeout() const {
     std::array stalls = stalls_;
     std::ranges::sort(stalls, std::greater());
-    return std::min(kMinTimeout + std::max(audience_time_, kStallFactor * stalls[1]), kMaxTimeout);
+    return std::min(kMinTimeout + (kStallFactor * stalls[1]), kMaxTimeout);
   }
 
  private:
   // Of n stalls whose durations have a tail like 1 / x^2, the next n exceed this multiple of the second longest less
   // than one time in four.
   static constexpr int kStallFactor = 3;
-  static constexpr Duration kTimePerClient = 70us;
 
   // The two longest stalls of the current window, and then those of the previous window.
   std::array<Duration, 4> stalls_{};
-  Duration audience_time_{};
   TimePoint window_end_time_ = kDistantPast;
 };
 

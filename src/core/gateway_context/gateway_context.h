@@ -1,12 +1,13 @@
 // What the parts of a gateway share.
 #pragma once
 
-#include <set>
-
 #include <memory>
+#include <set>
 #include <utility>
 
 #include "core/forest/forest.h"
+#include "core/gateway_context/control_throttle.h"
+#include "core/gateway_context/failure_detector.h"
 #include "core/gateway_context/gateway_config.h"
 #include "core/gateway_context/load_shedder.h"
 #include "core/gateway_context/peer_table.h"
@@ -50,17 +51,23 @@ struct GatewayContext {
   bool is_open_to_clients = false;
 
   RejectionCounts rejections;
-  LoadShedder shedder;                     // Written by the Gateway and the ViewerService.
-  const AccessControl* access = nullptr;   // Set by GatewayParts.
-  std::set<SiteId> unsettled_clock_sites;  // As in ClockMesh. Written by the TimeService.
-  double outside_viewer_share = 0;         // Of the uplink, which the Forest may not use. Written by the ViewerService.
-  double browser_uplink_share = 0;         // The same for browsers. Written by the BrowserService.
-  BitRate outside_viewer_rate;             // OutsideViewerBudget::entitled_rate. Written by the ViewerService.
-  BitRate edge_reserved_rate;  // Of the uplink, which the Forest may not use either. Written by the EdgeService.
+  FailureDetector failure_detector{transport};  // Written by the Gateway.
+  std::set<SiteId> cpu_full_sites;              // Written by the NeighborTable, and for the own site by the Gateway.
+  ControlThrottle throttle{static_cast<uint32_t>(site)};  // Written by the Gateway.
+  LoadShedder shedder;                                    // Written by the Gateway and the ViewerService.
+  const AccessControl* access = nullptr;                  // Set by GatewayParts.
+  std::set<SiteId> unsettled_clock_sites;                 // As in ClockMesh. Written by the TimeService.
+  double outside_viewer_share = 0;  // Of the uplink, which the Forest may not use. Written by the ViewerService.
+  double browser_uplink_share = 0;  // The same for browsers. Written by the BrowserService.
+  BitRate outside_viewer_rate;      // OutsideViewerBudget::entitled_rate. Written by the ViewerService.
+  BitRate edge_reserved_rate;       // Of the uplink, which the Forest may not use either. Written by the EdgeService.
   std::vector<uint16_t> expected_camera_indexes;  // Written by Gateway::set_expected_cameras.
 
   // Whether this gateway runs the site's Forest and answers for the site.
   [[nodiscard]] bool is_serving() const { return forest != nullptr && !is_draining; }
+
+  // Whether frames may be late or withheld here for lack of CPU time.
+  [[nodiscard]] bool is_cpu_full() const { return shedder.is_shedding() || failure_detector.is_lagging(); }
 
   // The Forest must exist. Until the source has described the track, the result has the default values.
   [[nodiscard]] TrackDescriptor get_descriptor(TrackId track) const;

@@ -9,6 +9,8 @@ namespace {
 
 constexpr double kSaturatedLoad = 0.97;
 constexpr double kRelaxedLoad = 0.9;
+constexpr double kMinContendedQueueShare = 0.05;
+constexpr double kContendedReserve = 0.07;
 constexpr Duration kLongTurn = 12ms;
 constexpr Duration kVeryLongTurn = 40ms;
 constexpr int kRelaxedSampleCount = 5;
@@ -35,18 +37,23 @@ constexpr std::array kLevels{Level{.upper_layer_rank_count = kAllRanks},
 
 }  // namespace
 
-void LoadShedder::record_turn(TimePoint now) {
-  max_turn_interval_ = std::max(max_turn_interval_, now - std::min(now, std::exchange(turn_time_, now)));
+void LoadShedder::record_turn(TimePoint now, Duration min_interval) {
+  max_turn_interval_ = std::max(max_turn_interval_, now - std::min(now, std::exchange(turn_time_, now)) - min_interval);
 }
 
-void LoadShedder::record_load(double busy_share) {
+void LoadShedder::record_load(const CpuLoad& load, bool is_throttled) {
+  // Gateways that share their cores are late long before any of them is saturated.
+  const bool is_contended = is_throttled && load.queue_share > kMinContendedQueueShare;
+  const double busy_share =
+      is_contended ? std::max(load.busy_share, 1 + kContendedReserve - load.core_idle_share) : load.busy_share;
   const Duration turn_interval = std::exchange(max_turn_interval_, {});
   const size_t next_level = std::min(level_ + 1, kLevels.size() - 1);
   const bool is_overloaded = busy_share > kSaturatedLoad && turn_interval > kLevels.at(next_level).min_turn_interval;
   const bool is_relaxed = busy_share < kRelaxedLoad || turn_interval < kLevels.at(level_).min_turn_interval / 2;
   overloaded_sample_count_ = is_overloaded ? overloaded_sample_count_ + 1 : 0;
   relaxed_sample_count_ = is_relaxed && is_shedding() ? relaxed_sample_count_ + 1 : 0;
-  if (overloaded_sample_count_ >= kLevels.at(next_level).sample_count) {
+  const bool is_step_due = is_throttled && !is_shedding() && is_overloaded;
+  if (is_step_due || overloaded_sample_count_ >= kLevels.at(next_level).sample_count) {
     level_ = next_level;
     overloaded_sample_count_ = 0;
   } else if (relaxed_sample_count_ >= kRelaxedSampleCount) {

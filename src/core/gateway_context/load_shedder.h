@@ -1,7 +1,8 @@
 // What a gateway sheds while its event loop has too little CPU time.
 //
-// A busy loop is still in time, because its batches grow. It is overloaded once it has no idle time and its turns are
-// long. The first step takes a second of overload, so a stall sheds nothing. The steps are:
+// A busy loop is still in time, because its batches grow. It is overloaded once its turns are long, and it or its
+// shared cores have no idle time. Without the ControlThrottle, the first step takes a second of overload, so a stall
+// sheds nothing. The steps are:
 //  1. probes to other sites, prefetches and retained streams;
 //  2. the upper layers of its viewers' streams, from the lowest rank up;
 //  3. relaying for other sites;
@@ -10,6 +11,7 @@
 // See journal/cpu-model.md.
 #pragma once
 
+#include "core/base/cpu_load.h"
 #include "core/base/identifiers.h"
 #include "core/base/units.h"
 
@@ -17,9 +19,10 @@ namespace viewcast {
 
 class LoadShedder {
  public:
-  void record_turn(TimePoint now);
+  // The loop has chosen to wait for min_interval.
+  void record_turn(TimePoint now, Duration min_interval = {});
   // Call it every Gateway::kLoadInterval.
-  void record_load(double busy_share);
+  void record_load(const CpuLoad& load, bool is_throttled = false);
 
   [[nodiscard]] bool is_shedding() const { return level_ > 0; }
   [[nodiscard]] bool is_relaying_allowed() const;

@@ -13,24 +13,13 @@ namespace {
 constexpr Duration kFastPollInterval = 20ms;
 constexpr Duration kIdlePollInterval = 400ms;
 
-// A link in use has fast heartbeats, three within the Forest's silence timeout. They outlast the use, because the peer
-// learns of its end a one-way delay later.
-constexpr Duration kFastHeartbeatInterval = 80ms;
+// Fast heartbeats outlast the use of a link, because the peer learns of its end a one-way delay later.
 constexpr Duration kFastHeartbeatLinger = 500ms;
-constexpr Duration kFastTimeout = 500ms;
-// A standby replaces a gateway that has lost the other sites within this time, and continues its grants.
-constexpr Duration kReplacementTimeout = 1s;
-constexpr Duration kIdleHeartbeatInterval = 1s;
-// For sessions to or from a standby. Two intervals stay below the session layer's redial timeout.
-constexpr Duration kStandbyHeartbeatInterval = 1200ms;
-constexpr Duration kIdleTimeout = 3200ms;
 // A failed path is tried often, so that its return is noticed soon, until its session times out.
 constexpr Duration kFailedHeartbeatInterval = 100ms;
 
 // Terms restart with a site's last gateway, so a claim yields to any claim that arrived this long after it fell silent.
 constexpr Duration kSupersedeMargin = 150ms;
-// A link in use moves to a rival after two missed heartbeats.
-constexpr Duration kRivalTimeout = kFastHeartbeatInterval * 5 / 2;
 // Two gateways report the arrival or the loss of one client less than this far apart.
 constexpr Duration kClientCountConfirmationTime = 220ms;
 // Every takeover is contested. Its claim is passed on only after this time, so that it does not delay the recovery.
@@ -69,7 +58,7 @@ NeighborTable::NeighborTable(GatewayContext& context, NeighborListener& listener
 void NeighborTable::add_session(TimePoint now, PeerId peer) {
   const Peer& entry = context_.peers.at(peer);
   neighbors_[entry.site].sessions[peer] = {.gateway_index = entry.identity.index, .claim_time = now};
-  context_.transport.set_heartbeat_interval(peer, kStandbyHeartbeatInterval);
+  context_.transport.set_heartbeat_interval(peer, kStandbyLinkHeartbeatInterval);
 }
 
 void NeighborTable::remove_session(TimePoint now, PeerId peer) {
@@ -94,7 +83,7 @@ void NeighborTable::receive_message(TimePoint now, PeerId peer, Topic topic, Byt
     session.claim_time = now;
     session.rival_term = 0;
     session.advantage_start_time = kNever;
-    if (neighbor.link.peer != peer) context_.transport.set_heartbeat_interval(peer, kStandbyHeartbeatInterval);
+    if (neighbor.link.peer != peer) context_.transport.set_heartbeat_interval(peer, kStandbyLinkHeartbeatInterval);
   } else if (const auto health = context_.parse_message<PathHealth>(bytes)) {
     session.peer_health = *health;
     session.health_time = now;
@@ -129,6 +118,7 @@ void NeighborTable::deliver_envelope(TimePoint now, SiteId site, Topic topic, co
 void NeighborTable::reset_links(TimePoint now) {
   if (!context_.forest) predecessor_term_.reset();
   contested_claims_.clear();
+  context_.cpu_full_sites.clear();
   for (auto& [site, neighbor] : neighbors_) {
     close_link(neighbor, false);
     update_link(now, site, neighbor);
@@ -152,6 +142,7 @@ void NeighborTable::set_client_reachability(uint8_t unreached_kind_count,
 void NeighborTable::advance(TimePoint now) {
   if (!context_.is_serving() || !poll_timer_.poll_expiry(now)) return;
   context_.forest->set_uplink_offered(context_.is_open_to_clients && context_.shedder.is_relaying_allowed());
+  context_.forest->set_cpu_shortage(context_.throttle.is_on(), context_.failure_detector.get_allowance());
   context_.forest->set_site_capacity(
       std::max(context_.transport.get_uplink_capacity() *
                        (1 - context_.outside_viewer_share - context_.browser_uplink_share) -
@@ -194,15 +185,16 @@ void NeighborTable::watch_rivals(TimePoint now, Neighbor& neighbor) {
   Session& followed = neighbor.sessions.at(followed_peer);
   const Link& link = neighbor.link;
   const bool is_fast =
-      link.peer == followed_peer && now > link.fast_start_time + kRivalTimeout && now < link.fast_end_time;
+      link.peer == followed_peer && now > link.fast_start_time + kLinkMoveTimeout && now < link.fast_end_time;
   const bool is_ping_due = now >= neighbor.next_ping_time;
   for (auto& [peer, rival] : neighbor.sessions) {
     if (peer == followed_peer || !rival.role.is_active) continue;
     rival.rival_term = std::max({rival.rival_term, rival.role.term, followed.role.term});
     const TimePoint receive_time = context_.transport.get_last_receive_time(peer);
-    if (receive_time < followed.claim_time || now > receive_time + kIdleTimeout) continue;
+    if (receive_time < followed.claim_time || context_.failure_detector.is_silent(now, peer, kIdleLinkTimeout))
+      continue;
     const TimePoint silence_start_time = context_.transport.get_last_receive_time(followed_peer);
-    if (receive_time > silence_start_time + (is_fast ? kRivalTimeout : kIdleTimeout)) rival.claim_time = now;
+    if (receive_time > silence_start_time + (is_fast ? kLinkMoveTimeout : kIdleLinkTimeout)) rival.claim_time = now;
     rival.advantage_start_time = has_higher_client_count(rival.peer_health, followed.peer_health)
                                      ? std::min(rival.advantage_start_time, now)
                                      : kNever;
@@ -213,7 +205,7 @@ void NeighborTable::watch_rivals(TimePoint now, Neighbor& neighbor) {
     // Reported once for each failure, since two sites that each lack a different rival would raise the terms forever.
     const bool is_only_receiver = !followed.peer_health.is_receiving && rival.peer_health.is_receiving &&
                                   context_.transport.get_acknowledged_send_time(peer) >
-                                      context_.transport.get_acknowledged_send_time(followed_peer) + kRivalTimeout &&
+                                      context_.transport.get_acknowledged_send_time(followed_peer) + kLinkMoveTimeout &&
                                   !std::exchange(followed.is_failure_reported, true);
     if ((reaches_more_clients || is_only_receiver) &&
         std::exchange(rival.own_health.lost_rival_term, rival.rival_term) != rival.rival_term)
@@ -243,16 +235,15 @@ void NeighborTable::ping_gateway(TimePoint now, Neighbor& neighbor, PeerId peer)
 // Returns whether both sides hear each other and have room for a link, and tells the peer of any change on this side.
 bool NeighborTable::check_path_health(TimePoint now, SiteId site, Neighbor& neighbor, PeerId peer) {
   Session& session = neighbor.sessions.at(peer);
-  const TimePoint last_receive_time = context_.transport.get_last_receive_time(peer);
   const Link& link = neighbor.link;
-  Duration timeout = session.own_health.is_receiving ? kIdleTimeout : kFastTimeout;
-  if (link.peer == peer && now > link.fast_start_time + kFastTimeout && now < link.fast_end_time)
-    timeout = check_other_gateways(now, neighbor) ? kReplacementTimeout : kFastTimeout;
+  Duration timeout = session.own_health.is_receiving ? kIdleLinkTimeout : kFastLinkTimeout;
+  if (link.peer == peer && now > link.fast_start_time + kFastLinkTimeout && now < link.fast_end_time)
+    timeout = check_other_gateways(now, neighbor) ? kReplacementTimeout : kFastLinkTimeout;
   const PathHealth& peer_health = session.peer_health;
   const bool is_below_link_limit = link.peer != PeerId::kNone ||
                                    link_count_ < context_.config.planned_link_count + kMaxExtraLinkCount ||
                                    is_site_dialed(site);
-  const PathHealth health{.is_receiving = now <= last_receive_time + timeout,
+  const PathHealth health{.is_receiving = !context_.failure_detector.is_silent(now, peer, timeout),
                           .is_full = !is_below_link_limit && !peer_health.needs_link,
                           .needs_link = peer_health.is_full && has_few_links(),
                           .lost_rival_term = session.rival_term,
@@ -260,7 +251,8 @@ bool NeighborTable::check_path_health(TimePoint now, SiteId site, Neighbor& neig
                           .reached_client_count = reached_client_count_,
                           .reached_camera_count = reached_camera_count_,
                           .contested_claims = list_contested_claims(site),
-                          .superseded_claims = list_superseded_claims(peer, session)};
+                          .superseded_claims = list_superseded_claims(peer, session),
+                          .is_cpu_full = context_.is_cpu_full()};
   if (std::exchange(session.own_health, health) != health) context_.send_state(now, peer, Topic::kPathHealth, health);
   return health.is_receiving && !health.is_full && peer_health.is_receiving && !peer_health.is_full;
 }
@@ -332,12 +324,16 @@ void NeighborTable::update_link(TimePoint now, SiteId site, Neighbor& neighbor) 
   const PeerId peer = select_active_gateway(neighbor);
   notify_unselected_gateways(now, neighbor, peer);
   contested_claims_.erase(site);
+  context_.cpu_full_sites.erase(site);
+  if (peer != PeerId::kNone && neighbor.sessions.at(peer).peer_health.is_cpu_full &&
+      !context_.failure_detector.is_silent(now, peer, kIdleSilenceTimeout))
+    context_.cpu_full_sites.insert(site);
   if (peer == PeerId::kNone || !check_path_health(now, site, neighbor, peer) ||
       !check_claim(now, site, neighbor.sessions.at(peer))) {
     // The successor's claim may trail the news that its predecessor stepped down. Until then the link stays.
     const auto current = neighbor.sessions.find(neighbor.link.peer);
     if (peer == PeerId::kNone && current != neighbor.sessions.end() &&
-        now < current->second.claim_time + kFastTimeout) {
+        now < current->second.claim_time + kFastLinkTimeout) {
       return;
     }
     if (neighbor.link.peer != PeerId::kNone) {
@@ -385,7 +381,8 @@ void NeighborTable::close_link(Neighbor& neighbor, bool is_peer_draining) {
     context_.transport.set_probing(peer, false);
     const Session& session = neighbor.sessions.at(peer);
     const bool has_failed = context_.forest && session.role.is_active && !session.peer_health.is_full;
-    context_.transport.set_heartbeat_interval(peer, has_failed ? kFailedHeartbeatInterval : kStandbyHeartbeatInterval);
+    context_.transport.set_heartbeat_interval(peer,
+                                              has_failed ? kFailedHeartbeatInterval : kStandbyLinkHeartbeatInterval);
   }
   listener_.on_link_down(peer, neighbor.sessions.contains(peer) && !is_peer_draining);
 }
@@ -403,8 +400,8 @@ void NeighborTable::update_link_activity(TimePoint now, SiteId site, Neighbor& n
     link.fast_start_time = kNever;
     context_.transport.set_heartbeat_interval(link.peer, kIdleHeartbeatInterval);
   }
-  const bool is_probing =
-      !context_.shedder.is_shedding() && (is_in_use || context_.forest->is_neighbor_preferred(site));
+  const bool is_probing = !context_.throttle.is_on() && !context_.shedder.is_shedding() &&
+                          (is_in_use || context_.forest->is_neighbor_preferred(site));
   if (std::exchange(link.is_probing, is_probing) != is_probing) context_.transport.set_probing(link.peer, is_probing);
 }
 
@@ -418,7 +415,10 @@ void NeighborTable::report_path(TimePoint now, SiteId site, Neighbor& neighbor) 
        .repair_delay = path.repair_delay,
        .capacity = path.capacity,
        .wire_overhead = path.wire_overhead,
-       .last_receive_time = std::max(path.last_receive_time, std::min(now, link.grace_end_time)),
+       .last_receive_time = std::max(
+           path.last_receive_time,
+           std::min(now,
+                    std::max(link.grace_end_time, path.last_receive_time + context_.failure_detector.get_allowance()))),
        .inbound_delay = path.inbound_delay,
        .loss_ratio = path.loss_ratio,
        .last_packet_time = path.last_receive_time,
@@ -435,7 +435,9 @@ void NeighborTable::send_forest_state(TimePoint now, SiteId site, Topic topic, B
                                 .receiver_term = neighbors_.at(site).link.term,
                                 .message = {value.begin(), value.end()}};
   context_.send_state(now, peer, topic, envelope, is_urgent);
-  if (!is_urgent || topic != Topic::kForestPeering || mirror_budget_.get_backlog(now) > kMirrorBurstTime) return;
+  if (!is_urgent || topic != Topic::kForestPeering || context_.throttle.is_on() ||
+      mirror_budget_.get_backlog(now) > kMirrorBurstTime)
+    return;
   const BitRate mirror_rate = context_.config.uplink_capacity * kMirrorUplinkShare;
   for (const PeerId standby : std::views::keys(neighbors_.at(site).sessions)) {
     if (standby == peer) continue;
@@ -494,8 +496,9 @@ std::optional<LinkStatus> NeighborTable::get_link_status(TimePoint now, SiteId s
   const PeerId peer = context_.forest ? neighbor.link.peer : select_active_gateway(neighbor);
   if (peer == PeerId::kNone) return std::nullopt;
   const PathStatus path = context_.transport.get_path_status(peer);
-  // An idle link stays open until kIdleTimeout, but after two missed heartbeats it no longer shows that the site is up.
-  if (context_.forest && now > path.last_receive_time + kIdleHeartbeatInterval + kIdleSilenceTimeout)
+  // An idle link stays open until kIdleLinkTimeout, but after two missed heartbeats it no longer shows that the site is
+  // up.
+  if (context_.forest && context_.failure_detector.is_silent(now, peer, kIdleHeartbeatInterval + kIdleSilenceTimeout))
     return std::nullopt;
   const PeerClock* clock = context_.transport.find_peer_clock(peer);
   return LinkStatus{.gateway_index = neighbor.sessions.at(peer).gateway_index,
@@ -532,7 +535,8 @@ std::vector<SiteId> NeighborTable::get_reached_sites(TimePoint now) const {
   for (const auto& [site, neighbor] : neighbors_) {
     if (neighbor.link.peer == PeerId::kNone) {
       const PeerId peer = select_active_gateway(neighbor);
-      const TimePoint oldest_time = std::max(neighbor.link_close_time, now - kIdleTimeout);
+      const TimePoint oldest_time =
+          std::max(neighbor.link_close_time, now - kIdleLinkTimeout - context_.failure_detector.get_allowance());
       if (peer == PeerId::kNone || context_.transport.get_acknowledged_send_time(peer) < oldest_time) continue;
     }
     sites.push_back(site);

@@ -26,6 +26,7 @@ class CpuBudget {
     }
   }
 
+  void set_rate(BitRate rate) { rate_ = rate; }
   // Empty while it is unlimited.
   [[nodiscard]] std::optional<BitRate> get_rate() const { return rate_; }
   [[nodiscard]] bool is_busy() const { return is_busy_; }

@@ -106,7 +106,8 @@ void ControlSender::write_fragment(TimePoint now, Topic topic, State& state, siz
 
 std::optional<ByteVector> ControlSender::encode_delta(const State& state) {
   const auto base = state.bases.find(state.base_version);
-  if (base == state.bases.end() || state.fragments.size() > 1) return std::nullopt;
+  if (base == state.bases.end() || state.fragments.size() > 1 || !path_.get_context().is_delta_coding)
+    return std::nullopt;
   return path_.get_context().delta_codec.encode_delta(base->second, state.value);
 }
 

@@ -32,6 +32,7 @@ struct LinkContext {
   TimePoint copy_budget_time = kDistantPast;
   DeferrableBudget deferrable_budget;
   DeltaCodec delta_codec;
+  bool is_delta_coding = true;
   ViewerBatching viewer_batching = ViewerBatching::kOff;
   BatchQueue inside_batches;
   BatchQueue uplink_batches;  // Of the viewers outside the studio.

@@ -41,6 +41,10 @@ class Transport::Implementation final : public SessionListener, public FrameRece
 
   [[nodiscard]] bool is_in_process(PeerId peer) const { return std::ranges::count(in_process_peers, peer) > 0; }
 
+  bool accept_viewer_hello(TimePoint now, const ViewerHello& hello) override {
+    return listener.accept_viewer_hello(now, hello);
+  }
+
   void on_session_connected(TimePoint now, PeerId peer, const Identity& identity) override {
     // A viewer may use an edge of another site. That path is a last hop too, whose clock error each frame must state.
     const bool is_last_hop = (is_viewer && identity.role == Role::kEdge) || (is_edge && identity.role == Role::kViewer);
@@ -294,6 +298,10 @@ void Transport::set_low_latency(bool is_enabled) {
 void Transport::set_deadline(Duration deadline) {
   implementation_->capacity.set_deadline(deadline);
   implementation_->config.deadline = deadline;
+}
+
+void Transport::set_delta_coding(bool is_enabled) {
+  implementation_->context.is_delta_coding = is_enabled;
 }
 
 void Transport::set_viewer_batching(ViewerBatching batching) {

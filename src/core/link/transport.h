@@ -56,6 +56,8 @@ struct PathStatus {
 class TransportListener {
  public:
   virtual ~TransportListener() = default;
+  // See SessionListener.
+  virtual bool accept_viewer_hello(TimePoint /*now*/, const ViewerHello& /*hello*/) { return true; }
   // Called when a handshake completes. The peer may close the session before on_peer_connected.
   virtual void on_peer_authenticated(const Identity& /*identity*/) {}
   // Called once the peer is authenticated and its clock offset and delay are known. Precedes the callbacks below.
@@ -124,6 +126,8 @@ class Transport final : public Endpoint {
   // Of the frames of other sites that were recently queued for the uplink, other than for edges.
   [[nodiscard]] BitRate get_relayed_rate(TimePoint now) const;
   void set_deadline(Duration deadline);
+  // Sending states to other sites as differences saves bytes, and costs CPU time. On by default.
+  void set_delta_coding(bool is_enabled);
   void set_viewer_batching(ViewerBatching batching);
   [[nodiscard]] ViewerBatching get_viewer_batching() const;
   // The longest time that a due batch has waited since the previous call.

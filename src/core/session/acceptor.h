@@ -23,6 +23,7 @@ class Acceptor {
   void handle_hello(TimePoint now, const SocketAddress& source, const Signal& hello);
   // Returns the new session if the handshake is complete and is to be confirmed.
   std::unique_ptr<Session> handle_finish(TimePoint now, const SocketAddress& source, const Signal& finish);
+  [[nodiscard]] bool has_handshake(HandshakeId id) const { return pending_handshakes_.contains(id); }
   void run_timers(TimePoint now);
   [[nodiscard]] TimePoint get_next_time() const { return timers_.get_next_time(); }
 

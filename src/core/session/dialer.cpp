@@ -14,6 +14,15 @@ constexpr Duration kConfirmationTimeout = 3s;
 constexpr Duration kIntervalPerDial = 8ms;
 constexpr Duration kMaxRetransmissionInterval = 1s;
 constexpr Duration kFallbackInterval = 4s;
+// A deferred Hello is repeated after a random time in this range. The hint outlasts the loss of one.
+constexpr Duration kMinDeferral = 300ms;
+constexpr Duration kMaxDeferral = 900ms;
+constexpr Duration kOverloadHintLifetime = 1500ms;
+
+InitiatorKind get_initiator_kind(const Identity& identity) {
+  if (identity.role != Role::kViewer) return InitiatorKind::kOther;
+  return identity.limits == ViewerLimits{} ? InitiatorKind::kViewer : InitiatorKind::kGuest;
+}
 
 // Shorter than a long path's round trip: a redundant flight costs under 1 kB, a lost one without it a round trip.
 Duration get_retransmission_interval(Duration elapsed) {
@@ -101,12 +110,15 @@ void Dialer::start_attempt(TimePoint now, Dial& dial) {
   attempt.datagram = encode_signal({.type = SignalType::kHello,
                                     .handshake_id = attempt.id,
                                     .parameters = context_.make_parameters(*attempt.connection),
-                                    .flight = std::move(*flight)});
+                                    .flight = std::move(*flight),
+                                    .initiator_kind = get_initiator_kind(context_.security.get_identity())});
   dials_by_handshake_.emplace(attempt.id, &dial);
   transmit_flight(now, dial);
 }
 
 void Dialer::transmit_flight(TimePoint now, Dial& dial) {
+  if (dial.failure == DialStatus::kOverloaded && now > dial.overload_time + kOverloadHintLifetime)
+    dial.failure = DialStatus::kNoResponse;
   Duration interval = get_retransmission_interval(now - dial.attempt->flight_start_time);
   if (dial.attempt->session || context_.handshake_limiter.is_start_allowed(now, dial.address)) {
     const Attempt& attempt = *dial.attempt;
@@ -234,6 +246,16 @@ void Dialer::handle_rejection(TimePoint now, const Signal& rejection) {
   fail_attempt(
       now, *dial,
       rejection.type == SignalType::kCredentialRefused ? DialStatus::kCredentialRefused : DialStatus::kNoResponse);
+}
+
+void Dialer::handle_overload(TimePoint now, const Signal& hint) {
+  Dial* dial = find_dial(hint.handshake_id);
+  if (dial == nullptr || dial->attempt->session) return;
+  dial->failure = DialStatus::kOverloaded;
+  dial->overload_time = now;
+  dial->attempt->fallback_time = now + kFallbackInterval;
+  timers_.set_timer(dial->address, now + from_seconds(context_.random.draw_uniform(to_seconds(kMinDeferral),
+                                                                                   to_seconds(kMaxDeferral))));
 }
 
 void Dialer::handle_unknown_connection(TimePoint now, const SocketAddress& source, ConnectionId connection_id) {

@@ -30,6 +30,7 @@ class Dialer {
   void handle_response(TimePoint now, const SocketAddress& source, const Signal& response);
   // For kCredentialRefused, kAlreadyConnected and kUnknownHandshake.
   void handle_rejection(TimePoint now, const Signal& rejection);
+  void handle_overload(TimePoint now, const Signal& hint);
   void handle_unknown_connection(TimePoint now, const SocketAddress& source, ConnectionId connection_id);
   // Called for a Hello that this process sent itself.
   void handle_own_hello(const Signal& hello);
@@ -62,8 +63,9 @@ class Dialer {
     SiteId site = SiteId::kNone;  // Of `peer`, also after its session has ended.
     std::optional<std::pair<Identity, InstanceId>> last_responder;
     TimePoint earliest_attempt_time = kDistantPast;
-    bool is_session_suspect = false;     // The peer claimed not to know the session.
-    bool is_responder_verified = false;  // The last Response arrived on a fallback socket.
+    TimePoint overload_time = kDistantPast;  // Of the newest kOverloaded.
+    bool is_session_suspect = false;         // The peer claimed not to know the session.
+    bool is_responder_verified = false;      // The last Response arrived on a fallback socket.
     std::optional<Attempt> attempt;
   };
 

@@ -38,7 +38,7 @@ std::optional<uint8_t> read_signal_format(ByteSpan datagram) {
 bool has_valid_fields(const Signal& signal) {
   if (signal.type == SignalType::kVersionMismatch) return signal.parameters.has_value();
   if (signal.type != SignalType::kHello && signal.type != SignalType::kResponse) {
-    return signal.type <= SignalType::kUnknownConnection;
+    return signal.type <= SignalType::kLiveness;
   }
   return signal.handshake_id != HandshakeId::kNone && signal.parameters &&
          signal.parameters->connection_id != ConnectionId::kNone &&
@@ -50,6 +50,7 @@ bool has_valid_fields(const Signal& signal) {
 ByteVector encode_signal(const Signal& signal, size_t hello_size) {
   MessageWriter writer(StructLayout::kExtensible);
   writer.write(signal);
+  if (signal.type == SignalType::kHello) writer.write(signal.initiator_kind);
   ByteVector datagram = writer.take_bytes();
   datagram.insert(datagram.begin(), kSignalPrefix.begin(), kSignalPrefix.end());
   if (signal.type == SignalType::kHello) datagram.resize(std::max(datagram.size(), hello_size - kChecksumSize));
@@ -63,6 +64,7 @@ std::optional<Signal> decode_signal(ByteSpan datagram) {
                        StructLayout::kExtensible);
   Signal signal;
   reader.read(signal);
+  if (signal.type == SignalType::kHello && reader.get_remaining_size() > 0) reader.read(signal.initiator_kind);
   if (!reader.is_valid() || !has_valid_fields(signal)) return std::nullopt;
   if (signal.type == SignalType::kHello && datagram.size() < kMinHelloSize) return std::nullopt;
   return signal;

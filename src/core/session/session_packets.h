@@ -44,6 +44,8 @@ enum class SignalType : uint8_t {
   kUnknownHandshake,
   kUnknownConnection,
   kVersionMismatch,  // Replaces kResponse.
+  kOverloaded,       // Replaces kResponse: the responder has no CPU time for another viewer.
+  kLiveness,         // Sealed, unlike the hints: the process runs, but its protocol thread is late.
 };
 
 // What each side announces in its first flight. The packet keys depend on both sides' values, so a later
@@ -69,6 +71,9 @@ struct Signal {
   ByteVector sealed_message;
   // In kResponse and kFinish of a gateway. It is unauthenticated, and only orders two holders of one valid credential.
   std::optional<Duration> uptime;
+  // The first byte of a kHello's padding. It is unauthenticated, and only lets an overloaded responder defer the
+  // handshake.
+  InitiatorKind initiator_kind = InitiatorKind::kOther;
 
   static auto tie_fields(auto& self) {
     return std::tie(self.type, self.handshake_id, self.connection_id, self.parameters, self.flight, self.sealed_message,

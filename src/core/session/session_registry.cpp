@@ -24,7 +24,8 @@ Session& SessionRegistry::add_session(std::unique_ptr<Session> session) {
   VIEWCAST_ASSERT(last_peer_id_ < UINT32_MAX);
   added.peer = PeerId{++last_peer_id_};
   sessions_by_connection_.at(added.local_connection.get_id()) = &added;
-  sessions_by_identity_.emplace(added.credential.identity, &added);
+  if (added.credential.identity.role != Role::kViewer) sessions_by_identity_.emplace(added.credential.identity, &added);
+  sessions_by_instance_.emplace(added.remote.instance_id, &added);
   sessions_.emplace(added.peer, std::move(session));
   return added;
 }
@@ -34,8 +35,13 @@ std::unique_ptr<Session> SessionRegistry::take_session(PeerId peer) {
   if (!node) return nullptr;
   std::unique_ptr<Session> session = std::move(node.mapped());
   sessions_by_connection_.at(session->local_connection.get_id()) = nullptr;
-  const auto [begin, end] = sessions_by_identity_.equal_range(session->credential.identity);
-  sessions_by_identity_.erase(std::find_if(begin, end, [&](const auto& entry) { return entry.second->peer == peer; }));
+  const auto erase_entry = [peer](auto& index, const auto& key) {
+    const auto [begin, end] = index.equal_range(key);
+    index.erase(std::find_if(begin, end, [peer](const auto& entry) { return entry.second->peer == peer; }));
+  };
+  if (session->credential.identity.role != Role::kViewer)
+    erase_entry(sessions_by_identity_, session->credential.identity);
+  erase_entry(sessions_by_instance_, session->remote.instance_id);
   return session;
 }
 
@@ -50,8 +56,8 @@ Session* SessionRegistry::find_session(ConnectionId connection_id) const {
 }
 
 Session* SessionRegistry::find_session(const Identity& identity, InstanceId instance_id) const {
-  for (auto [entry, end] = sessions_by_identity_.equal_range(identity); entry != end; ++entry) {
-    if (entry->second->remote.instance_id == instance_id) return entry->second;
+  for (auto [entry, end] = sessions_by_instance_.equal_range(instance_id); entry != end; ++entry) {
+    if (entry->second->credential.identity == identity) return entry->second;
   }
   return nullptr;
 }

@@ -42,10 +42,18 @@ struct Session {
   PeerId peer = PeerId::kNone;
   TimePoint connect_time;
   TimePoint last_receive_time;
+  TimePoint liveness_time = kDistantPast;
+  ByteVector
+      liveness_message;  // Once authenticated. Opening it again would evict the data packets' key from the cache.
   uint64_t next_packet_number = 0;
 
   [[nodiscard]] bool is_same_process(const Identity& identity, InstanceId instance_id) const {
     return remote.instance_id == instance_id && credential.identity == identity;
+  }
+  [[nodiscard]] Signal make_sealed_signal(SignalType type, ByteSpan message = {}) const {
+    return {.type = type,
+            .connection_id = remote.connection_id,
+            .sealed_message = seal_signal_message(*cipher, type, message)};
   }
   // Whether this is another process than the gateway `other`, and has started later.
   [[nodiscard]] bool is_newer_gateway(const Session& other) const {
@@ -81,7 +89,8 @@ class SessionRegistry {
   // Null while the handshake is pending. Declared first, so that it outlives the sessions' leases.
   std::unordered_map<ConnectionId, Session*> sessions_by_connection_;
   std::unordered_map<PeerId, std::unique_ptr<Session>> sessions_;
-  std::multimap<Identity, Session*> sessions_by_identity_;
+  std::multimap<Identity, Session*> sessions_by_identity_;  // Without viewers, of which thousands may share one.
+  std::multimap<InstanceId, Session*> sessions_by_instance_;
   uint32_t last_peer_id_ = 0;
 };
 
@@ -134,10 +143,8 @@ struct SessionContext {
   // of replacement.
   bool record_replacement_notice(const Session& session, ByteSpan message);
   // Sends kConfirm or kClose.
-  void send_sealed_signal(Session& session, SignalType type, ByteSpan message = {}) {
-    send_signal(session.address, {.type = type,
-                                  .connection_id = session.remote.connection_id,
-                                  .sealed_message = seal_signal_message(*session.cipher, type, message)});
+  void send_sealed_signal(const Session& session, SignalType type, ByteSpan message = {}) {
+    send_signal(session.address, session.make_sealed_signal(type, message));
   }
 };
 

@@ -34,6 +34,10 @@ Random make_random(uint64_t seed, const Identity& identity) {
   return Random(Random(seed).draw_bits() ^ Random(~identity_bits).draw_bits());
 }
 
+bool is_viewer_hello(const Signal& signal) {
+  return signal.type == SignalType::kHello && signal.initiator_kind != InitiatorKind::kOther;
+}
+
 bool has_flight(SignalType type) {
   return type == SignalType::kHello || type == SignalType::kResponse || type == SignalType::kFinish;
 }
@@ -56,7 +60,9 @@ class SessionTable::Implementation {
     if (datagram.size() >= kSessionOverhead && read_data_header(datagram).connection_id != ConnectionId::kNone) {
       receive_data_packet(now, source, datagram);
     } else if (std::optional<Signal> signal = decode_signal(datagram)) {
-      const bool must_wait = !queued_flights_.empty() || !context.can_run_handshake_step();
+      if (is_deferred(now, source, *signal))
+        return context.send_signal(source, {.type = SignalType::kOverloaded, .handshake_id = signal->handshake_id});
+      const bool must_wait = has_queued_flight() || !context.can_run_handshake_step();
       if (has_flight(signal->type) && must_wait) return queue_flight(source, std::move(*signal));
       receive_signal(now, source, *signal);
     } else if (const std::optional<ProtocolSupport> remote = parse_foreign_signal(datagram)) {
@@ -77,9 +83,10 @@ class SessionTable::Implementation {
         idle_timers_.set_timer(*peer, expiry_time);
       }
     }
-    while (!queued_flights_.empty() && context.can_run_handshake_step()) {
-      const QueuedFlight flight = std::move(queued_flights_.front());
-      queued_flights_.pop_front();
+    while (has_queued_flight() && context.can_run_handshake_step()) {
+      std::deque<QueuedFlight>& queue = queued_flights_.empty() ? queued_viewer_hellos_ : queued_flights_;
+      const QueuedFlight flight = std::move(queue.front());
+      queue.pop_front();
       receive_signal(now, flight.source, flight.signal);
     }
     acceptor_.run_timers(now);
@@ -150,12 +157,21 @@ class SessionTable::Implementation {
     context.send_signal(source, {.type = SignalType::kUnknownConnection, .connection_id = connection_id});
   }
 
+  bool is_deferred(TimePoint now, const SocketAddress& source, const Signal& signal) {
+    return is_viewer_hello(signal) && !acceptor_.has_handshake(signal.handshake_id) &&
+           !listener_.accept_viewer_hello(now, {.source = source,
+                                                .is_guest = signal.initiator_kind == InitiatorKind::kGuest,
+                                                .queued_hello_count = queued_viewer_hellos_.size()});
+  }
+
+  [[nodiscard]] bool has_queued_flight() const { return !queued_flights_.empty() || !queued_viewer_hellos_.empty(); }
+
   void queue_flight(const SocketAddress& source, Signal signal) {
-    queued_flights_.insert(
-        context.handshake_limiter.is_exempt(source) ? queued_flights_.begin() : queued_flights_.end(),
-        {source, std::move(signal)});
-    if (queued_flights_.size() <= kMaxQueuedFlightCount) return;
-    queued_flights_.pop_back();
+    std::deque<QueuedFlight>& queue = is_viewer_hello(signal) ? queued_viewer_hellos_ : queued_flights_;
+    queue.insert(context.handshake_limiter.is_exempt(source) ? queue.begin() : queue.end(),
+                 {source, std::move(signal)});
+    if (queue.size() <= kMaxQueuedFlightCount) return;
+    queue.pop_back();
     ++context.counters.overload_count;
   }
 
@@ -175,11 +191,14 @@ class SessionTable::Implementation {
         return;
       case SignalType::kConfirm:
       case SignalType::kClose:
+      case SignalType::kLiveness:
         return receive_sealed_signal(now, signal);
       case SignalType::kCredentialRefused:
       case SignalType::kAlreadyConnected:
       case SignalType::kUnknownHandshake:
         return dialer.handle_rejection(now, signal);
+      case SignalType::kOverloaded:
+        return dialer.handle_overload(now, signal);
       case SignalType::kUnknownConnection:
         return dialer.handle_unknown_connection(now, source, signal.connection_id);
     }
@@ -189,8 +208,14 @@ class SessionTable::Implementation {
     Session* session = find_receiving_session(signal.connection_id);
     if (session == nullptr) {
       ++context.counters.unknown_connection_count;
+    } else if (signal.type == SignalType::kLiveness && !signal.sealed_message.empty() &&
+               signal.sealed_message == session->liveness_message) {
+      session->liveness_time = now;
     } else if (const std::optional<ByteVector> message = open_signal_message(*session->cipher, signal); !message) {
       ++context.counters.unauthenticated_count;
+    } else if (signal.type == SignalType::kLiveness) {
+      session->liveness_time = now;
+      session->liveness_message = signal.sealed_message;
     } else if (signal.type == SignalType::kClose && context.record_replacement_notice(*session, *message)) {
       // An unconfirmed session ends at the kCredentialRefused that follows.
       if (session->peer != PeerId::kNone) end_session(now, session->peer, /*should_notify_peer=*/false);
@@ -242,6 +267,8 @@ class SessionTable::Implementation {
   Acceptor acceptor_{context, dialer};
   TimerQueue<PeerId> idle_timers_;
   std::deque<QueuedFlight> queued_flights_;
+  // They wait for the other flights, so that a crowd delays neither cameras nor the handshakes that have begun.
+  std::deque<QueuedFlight> queued_viewer_hellos_;
   uint64_t revocation_version_ = 0;
   std::array<SentHint, 256> sent_hints_{};  // A direct-mapped cache.
 };
@@ -313,6 +340,15 @@ const PeerCredential& SessionTable::get_credential(PeerId peer) const {
 NegotiatedProtocol SessionTable::get_protocol(PeerId peer) const {
   return *negotiate_protocol(implementation_->context.config.protocol,
                              implementation_->get_session(peer).remote.protocol);
+}
+
+LivenessNotice SessionTable::make_liveness_notice(PeerId peer) const {
+  const Session& session = implementation_->get_session(peer);
+  return {session.address, encode_signal(session.make_sealed_signal(SignalType::kLiveness))};
+}
+
+TimePoint SessionTable::get_liveness_time(PeerId peer) const {
+  return implementation_->get_session(peer).liveness_time;
 }
 
 std::vector<VersionMismatch> SessionTable::list_version_mismatches() const {

@@ -39,6 +39,15 @@ struct HandshakeLimit {
   std::vector<SocketAddress> exempt_addresses;
 };
 
+enum class InitiatorKind : uint8_t { kOther, kViewer, kGuest };
+
+// The first flight of a process that claims to be a viewer.
+struct ViewerHello {
+  SocketAddress source;
+  bool is_guest = false;
+  size_t queued_hello_count = 0;  // Of those that would precede it.
+};
+
 struct SessionCounters {
   uint64_t malformed_count = 0;           // Datagrams that cannot be parsed or have a wrong checksum.
   uint64_t unknown_connection_count = 0;  // Datagrams of no current session or handshake.
@@ -61,12 +70,15 @@ enum class DialStatus : uint8_t {
   kOwnAddress,
   kVersionMismatch,  // list_version_mismatches has the versions.
   kPeerReplaced,     // A gateway that started later has the same credential.
+  kOverloaded,       // It has recently deferred the handshake.
 };
 
 // Callbacks may call the SessionTable.
 class SessionListener {
  public:
   virtual ~SessionListener() = default;
+  // Returning false tells the viewer that this process is overloaded, at no cost of cryptography. It then retries.
+  virtual bool accept_viewer_hello(TimePoint /*now*/, const ViewerHello& /*hello*/) { return true; }
   virtual void on_session_connected(TimePoint now, PeerId peer, const Identity& identity) = 0;
   // `peer` is already unknown to the table. Also called from within disconnect_peer.
   virtual void on_session_disconnected(TimePoint now, PeerId peer) = 0;
@@ -105,6 +117,10 @@ class SessionTable final : public Endpoint {
   [[nodiscard]] const SocketAddress& get_address(PeerId peer) const;
   [[nodiscard]] const PeerCredential& get_credential(PeerId peer) const;
   [[nodiscard]] NegotiatedProtocol get_protocol(PeerId peer) const;
+  // Its datagram is the same throughout a session, so a receiver must limit for how long it counts.
+  [[nodiscard]] LivenessNotice make_liveness_notice(PeerId peer) const;
+  // When the newest such notice arrived, or kDistantPast.
+  [[nodiscard]] TimePoint get_liveness_time(PeerId peer) const;
 
   // Of the last 10 s, whichever side dialed.
   [[nodiscard]] std::vector<VersionMismatch> list_version_mismatches() const;

@@ -81,6 +81,8 @@ class ViewerCore::Implementation {
   std::map<PeerId, TimePoint> status_renewal_times_;
   bool is_site_down_ = true;
   bool is_access_denied_ = false;
+  TimePoint deferral_end_time_ = kDistantPast;  // Covers the setup of the session that follows a deferral.
+  bool is_handshake_deferred_ = false;
   PeerId followed_gateway_ = PeerId::kNone;
   bool are_stream_states_stale_ = false;
   bool is_request_stale_ = false;
@@ -186,6 +188,8 @@ void ViewerCore::Implementation::follow_active_gateway() {
     return now_ - gateway.last_receive_time <= kObservationLifetime;
   });
   are_stream_states_stale_ |= std::exchange(is_site_down_, is_site_down) != is_site_down;
+  const bool is_deferred = now_ < deferral_end_time_;
+  are_stream_states_stale_ |= std::exchange(is_handshake_deferred_, is_deferred) != is_deferred;
   if (peer != followed_gateway_ || are_stream_states_stale_) {
     followed_gateway_ = peer;
     are_stream_states_stale_ = false;
@@ -214,6 +218,10 @@ void ViewerCore::Implementation::apply_stream_states(const ViewStatus* status) {
       playout_.set_gateway_status(
           now_,
           {.stream = stream, .state = StreamState::kOffline, .detail = RefusalDetail::make_not_permitted(stream.site)});
+    } else if (status == nullptr && is_handshake_deferred_) {
+      playout_.set_gateway_status(now_, {.stream = stream,
+                                         .state = StreamState::kNoBandwidth,
+                                         .detail = RefusalDetail::make_cpu_full(get_options().local_site)});
     } else if (status == nullptr) {
       playout_.set_gateway_status(now_, {.stream = stream, .detail = no_gateway});
     } else if (const auto entry = std::ranges::find(status->streams, stream, &StreamStatus::stream);
@@ -361,6 +369,11 @@ void ViewerCore::receive_frame(TimePoint now, const FrameInfo& info, ByteSpan by
 
 void ViewerCore::discard_frames(TimePoint now) {
   implementation_->playout_.start_playout(implementation_->clamp_time(now));
+}
+
+void ViewerCore::set_handshake_deferred(bool is_deferred) {
+  Implementation& self = *implementation_;
+  self.deferral_end_time_ = is_deferred ? kNever : std::min(self.deferral_end_time_, self.now_ + kObservationLifetime);
 }
 
 void ViewerCore::set_access_denied(bool is_denied) {

@@ -60,6 +60,8 @@ class ViewerCore {
   // For a host whose servers close the session of a viewer without access. While `is_denied` holds and no gateway
   // answers, streams are refused with kNotPermitted instead of kSiteDown.
   void set_access_denied(bool is_denied);
+  // While an overloaded gateway defers the handshake and no other is active, streams are refused with kCpuFull.
+  void set_handshake_deferred(bool is_deferred);
   // Returns the time of the next call.
   TimePoint advance(TimePoint now);
 

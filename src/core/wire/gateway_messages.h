@@ -64,12 +64,14 @@ struct PathHealth {
   std::optional<std::vector<ContestedClaim>> contested_claims;
   std::optional<std::vector<ContestedClaim>> superseded_claims;
   bool follows_sibling = false;  // The sender has selected another active gateway of the receiver's site.
+  bool is_cpu_full = false;      // The sender's frames may be late or withheld for lack of CPU time.
 
   bool operator==(const PathHealth&) const = default;
   static auto tie_fields(auto& self) {
     return std::tie(self.is_receiving, self.is_full, self.needs_link, self.lost_rival_term,
                     self.unreached_client_kind_count, self.reached_client_count, self.declines_takeover,
-                    self.reached_camera_count, self.contested_claims, self.superseded_claims, self.follows_sibling);
+                    self.reached_camera_count, self.contested_claims, self.superseded_claims, self.follows_sibling,
+                    self.is_cpu_full);
   }
 };
 

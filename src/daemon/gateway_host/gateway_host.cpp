@@ -25,6 +25,7 @@
 #include "platform/log/log.h"
 #include "platform/runtime/address_text.h"
 #include "platform/runtime/descriptor_limit.h"
+#include "platform/runtime/load_meter.h"
 #include "platform/runtime/process_clock.h"
 #include "platform/runtime/udp_host.h"
 #include "platform/security/tls_security_provider.h"
@@ -113,7 +114,8 @@ class HostedGateway final : public Endpoint {
 
   TimePoint advance(TimePoint now) override {
     if (maintenance_timer_.poll_expiry(now)) run_maintenance(now);
-    if (now >= load_time_ + Gateway::kLoadInterval) measure_load(now);
+    if (now >= load_meter_.get_measurement_time() + Gateway::kLoadInterval)
+      gateway_.record_cpu_load(load_meter_.measure_load(now, host_.get_idle_time(), host_.get_core_idle_share()));
     const TimePoint air_file_time = air_file_.advance(now);
     const TimePoint next_time = std::min(gateway_.advance(now), air_file_time);
     if (web_service_ != nullptr) web_service_->advance(now);
@@ -125,6 +127,8 @@ class HostedGateway final : public Endpoint {
   [[nodiscard]] std::optional<Duration> get_max_turn_interval() const override {
     return gateway_.get_max_turn_interval();
   }
+
+  [[nodiscard]] Duration get_min_turn_interval() const override { return gateway_.get_min_turn_interval(); }
 
   void handle_stop_signal(TimePoint now) {
     if (std::exchange(is_stop_requested_, true)) host_.request_stop();
@@ -140,12 +144,6 @@ class HostedGateway final : public Endpoint {
   AirEndpoint& get_air_endpoint() { return air_endpoint_; }
 
  private:
-  void measure_load(TimePoint now) {
-    const Duration idle_time = host_.get_idle_time();
-    gateway_.record_cpu_load(1 - (to_seconds(idle_time - std::exchange(idle_time_, idle_time)) /
-                                  to_seconds(now - std::exchange(load_time_, now))));
-  }
-
   void run_maintenance(TimePoint now) {
     if (!is_stop_requested_ && follower_.poll_changes(now)) gateway_.update_config(now, follower_.get_config());
     for (const std::string& line : follower_.take_log_lines()) write_log(now, line);
@@ -168,8 +166,7 @@ class HostedGateway final : public Endpoint {
   }
 
   UdpHost& host_;
-  TimePoint load_time_ = read_process_clock();
-  Duration idle_time_{};  // Of the host, at load_time_.
+  LoadMeter load_meter_{read_process_clock()};
   ConfigFollower& follower_;
   const SecurityProvider& security_;
   Gateway gateway_;

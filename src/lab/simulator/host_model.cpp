@@ -74,7 +74,8 @@ std::optional<Step> HostModel::run_process(Step step, const scenario::HostSettin
         phase_ = Phase::kReceiving;
         turn_start_time_ = phase_end_time_;
         turn_limiter_.record_turn(TimePoint(turn_start_time_), process.get_queued_byte_count(),
-                                  process.get_max_turn_interval().value_or(Duration::max()));
+                                  process.get_max_turn_interval().value_or(Duration::max()),
+                                  process.get_min_turn_interval());
         process.hold_datagrams();
         phase_end_time_ += receive_datagrams(settings, process);
         break;
@@ -88,6 +89,8 @@ std::optional<Step> HostModel::run_process(Step step, const scenario::HostSettin
         phase_ = Phase::kSleeping;
         process.release_datagrams();
         process.record_send_delay();
+        sent_advance_time_ = now - process.get_send_delay();
+        liveness_time_ = sent_advance_time_ + kLivenessDelay;
         statistics_.busy_time += phase_end_time_ - turn_start_time_;
         statistics_.max_turn_duration = std::max(statistics_.max_turn_duration, phase_end_time_ - turn_start_time_);
         if (!process.has_pending_event() && timer_step_.value_or(INT64_MAX) > step) return timer_step_;
@@ -95,7 +98,12 @@ std::optional<Step> HostModel::run_process(Step step, const scenario::HostSettin
         break;
     }
   }
-  return round_up_to_step(phase_end_time_);
+  if (!settings.cpu_share || now > sent_advance_time_ + kMaxLivenessTime) return round_up_to_step(phase_end_time_);
+  if (now >= liveness_time_) {
+    process.send_liveness_notices();
+    liveness_time_ = now + kLivenessInterval;
+  }
+  return round_up_to_step(std::min(phase_end_time_, liveness_time_));
 }
 
 }  // namespace viewcast::simulator

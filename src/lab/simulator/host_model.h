@@ -3,7 +3,8 @@
 // A turn has the phases of UdpHost. The process sleeps until an event and the TurnLimiter allow a turn, and gets a core
 // after a random wakeup delay. It reads the queued datagrams with their arrival times, and then advances. The datagrams
 // of a turn leave when the turn ends, so a long turn leaves the uplink idle. With a cpu_share, each phase lasts
-// as long as its work takes on that part of a core, and the gateway gets the load reports of GatewayHost.
+// as long as its work takes on that part of a core, the gateway gets the load reports of GatewayHost, and liveness
+// notices leave during long turns.
 #pragma once
 
 #include "core/base/random.h"
@@ -46,6 +47,8 @@ class HostModel {
   // These are true times, which are not rounded to steps.
   Duration phase_end_time_ = Duration::min();
   Duration turn_start_time_{};
+  Duration sent_advance_time_{};  // Of the last advance whose datagrams have left.
+  Duration liveness_time_{};      // Of the next liveness notices.
   std::optional<Step> timer_step_;
   Duration load_time_ = Duration::min();  // Of the last load report.
   Duration busy_time_at_load_time_{};

@@ -33,6 +33,7 @@ void Process::kill_program() {
   is_terminating_ = false;
   program_.reset();
   unsent_datagrams_.clear();
+  liveness_notices_.clear();
   clear_socket();
 }
 
@@ -50,6 +51,17 @@ void Process::release_datagrams() {
   for (const auto& [destination, bytes] : std::exchange(unsent_datagrams_, {})) {
     std::ranges::copy(bytes, send_datagram(destination, bytes.size()).begin());
   }
+}
+
+Duration Process::get_receive_delay() const {
+  if (received_datagrams_.empty()) return {};
+  return std::chrono::round<Duration>(endpoint_time_ - received_datagrams_.front().arrival_time);
+}
+
+void Process::send_liveness_notices() {
+  if (!is_running()) return;
+  for (const auto& [destination, datagram] : liveness_notices_)
+    std::ranges::copy(datagram, send_datagram(destination, datagram.size()).begin());
 }
 
 void Process::terminate_program() {

@@ -41,6 +41,10 @@ class Process final : public DatagramSink {
 
   MutableByteSpan allocate_datagram(const SocketAddress& destination, size_t size) override;
   [[nodiscard]] Duration get_send_delay() const override { return send_delay_; }
+  [[nodiscard]] Duration get_receive_delay() const override;
+  void set_liveness_notices(const std::vector<LivenessNotice>& notices) override { liveness_notices_ = notices; }
+  // They leave at once, also while other datagrams are held back.
+  void send_liveness_notices();
 
   // Null while no program runs, or if it is a client.
   [[nodiscard]] const Gateway* get_gateway() const { return program_ ? program_->get_gateway() : nullptr; }
@@ -51,6 +55,9 @@ class Process final : public DatagramSink {
   [[nodiscard]] bool has_pending_datagram() const { return is_running() && !received_datagrams_.empty(); }
   [[nodiscard]] size_t get_queued_byte_count() const { return received_byte_count_; }
   [[nodiscard]] std::optional<Duration> get_max_turn_interval() const;
+  [[nodiscard]] Duration get_min_turn_interval() const {
+    return program_ ? program_->get_endpoint().get_min_turn_interval() : 0us;
+  }
   [[nodiscard]] uint64_t get_sent_byte_count() const { return sent_byte_count_; }
   [[nodiscard]] uint64_t get_sent_datagram_count() const { return sent_datagram_count_; }
   [[nodiscard]] const ProcessWork& get_work() const { return work_; }
@@ -70,6 +77,7 @@ class Process final : public DatagramSink {
   Duration endpoint_time_ = step_ * kStepDuration;  // The latest true time that was passed to the program.
   Duration send_delay_{};
   std::vector<std::pair<SocketAddress, ByteVector>> unsent_datagrams_;
+  std::vector<LivenessNotice> liveness_notices_;
   bool is_socket_open_ = false;
   bool is_terminating_ = false;
   std::vector<Datagram> received_datagrams_;

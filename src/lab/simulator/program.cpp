@@ -40,7 +40,7 @@ class GatewayProgram final : public Program {
     if (now >= next_reading_time_) read_reference(now);
     return environment_.clock.to_true_time(gateway_.advance(environment_.clock.to_local_time(now)));
   }
-  void record_cpu_load(double busy_share) override { gateway_.record_cpu_load(busy_share); }
+  void record_cpu_load(double busy_share) override { gateway_.record_cpu_load({.busy_share = busy_share}); }
   void request_stop(Duration now) override { gateway_.request_stop(environment_.clock.to_local_time(now)); }
   [[nodiscard]] bool is_stopped() const override { return gateway_.is_stopped(); }
   [[nodiscard]] const Gateway* get_gateway() const override { return &gateway_; }

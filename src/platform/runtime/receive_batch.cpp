@@ -62,10 +62,11 @@ ReceiveBatch::MessageMetadata ReceiveBatch::read_metadata(mmsghdr& message, std:
 
 bool ReceiveBatch::deliver_datagrams(Endpoint& endpoint, TimePoint& endpoint_time, uint16_t socket_id) {
   const int message_count = recvmmsg(socket_.get_descriptor(), messages_.data(), kMessageCount, 0, nullptr);
-  if (message_count <= 0) return false;
   // In this order, a preemption between the two makes datagrams look later than they were, never earlier.
   const auto present_wall_time = std::chrono::system_clock::now().time_since_epoch();
   const TimePoint now = read_process_clock();
+  read_time_ = now;
+  if (message_count <= 0) return false;
   // So does leaving out what the wall clock has gained, by a step or a slew, since the socket was last empty.
   const std::chrono::nanoseconds wall_offset = present_wall_time - now.time_since_epoch();
   const auto wall_time = now.time_since_epoch() + std::min(wall_offset, drained_wall_offset_);
@@ -80,6 +81,7 @@ bool ReceiveBatch::deliver_datagrams(Endpoint& endpoint, TimePoint& endpoint_tim
     reset_message(index);
     if (metadata.local_address) reply_addresses_.record_datagram(source, *metadata.local_address, scope_id);
     endpoint_time = std::max(endpoint_time, now - metadata.age);
+    if (message_count == kMessageCount) read_time_ = now - metadata.age;
     counters_.received_byte_count += train.size();
     for (size_t offset = 0; offset < train.size(); offset += metadata.segment_size) {
       ++counters_.received_datagram_count;

@@ -16,6 +16,8 @@ class ReceiveBatch {
   // Passes one batch to `endpoint`. Each datagram gets the kernel's time of arrival, but no earlier than
   // `endpoint_time`, which is advanced to it. Returns true if more datagrams may be waiting.
   bool deliver_datagrams(Endpoint& endpoint, TimePoint& endpoint_time, uint16_t socket_id = 0);
+  // The datagrams that arrived before this time have been delivered.
+  [[nodiscard]] TimePoint get_read_time() const { return read_time_; }
 
  private:
   static constexpr size_t kMessageCount = 32;
@@ -43,6 +45,7 @@ class ReceiveBatch {
   UdpHostCounters& counters_;
   // The wall clock less the process clock, when the socket was last empty.
   std::chrono::nanoseconds drained_wall_offset_ = std::chrono::nanoseconds::max();
+  TimePoint read_time_;
   uint32_t kernel_drop_count_ = 0;
   std::unique_ptr<uint8_t[]> buffer_;
   std::array<MessageStorage, kMessageCount> storage_{};

@@ -35,9 +35,11 @@ class TurnLimiter {
         max_batch_size_(receive_buffer_size / 4) {}
 
   // `now` is when the turn began, and `batch_size` the bytes that it received.
-  void record_turn(TimePoint now, size_t batch_size, Duration max_interval = Duration::max()) {
+  void record_turn(TimePoint now, size_t batch_size, Duration max_interval = Duration::max(),
+                   Duration min_interval = {}) {
     if (batch_size > max_batch_size_) large_batch_time_ = now;
-    const Duration interval = std::min(interval_ + update_extension(now), max_interval);
+    if (now <= large_batch_time_ + kLargeBatchMemory) min_interval = {};
+    const Duration interval = std::min(std::max(interval_ + update_extension(now), min_interval), max_interval);
     next_turn_time_ = std::clamp(next_turn_time_, now - kBurstTurnCount * interval, now) + interval;
   }
   // How long after get_next_turn_time a sleep until then ended.

@@ -13,6 +13,7 @@
 
 #include "platform/runtime/fallback_sockets.h"
 #include "platform/runtime/idle_meter.h"
+#include "platform/runtime/liveness_sender.h"
 #include "platform/runtime/poll_timer.h"
 #include "platform/runtime/process_clock.h"
 #include "platform/runtime/receive_batch.h"
@@ -60,14 +61,17 @@ class UdpHost::Implementation {
       idle_time += turn_time - wait_time;
       const uint64_t previous_byte_count = counters.received_byte_count;
       reply_addresses.expire_entries(turn_time);
+      read_time_ = turn_time;
       if (requests[0].revents != 0 || requests[3].revents != 0) receive_datagrams(endpoint);
       fallback_sockets.close_idle_sockets(turn_time);
       if (turn_time >= idle_sample_time_) {
         idle_sample_time_ = turn_time + kIdleSampleInterval;
-        turn_limiter_.record_idle_share(idle_meter_.measure_idle_share());
+        core_idle_share = idle_meter_.measure_idle_share();
+        turn_limiter_.record_idle_share(core_idle_share);
       }
       turn_limiter_.record_turn(turn_time, counters.received_byte_count - previous_byte_count,
-                                endpoint.get_max_turn_interval().value_or(Duration::max()));
+                                endpoint.get_max_turn_interval().value_or(Duration::max()),
+                                endpoint.get_min_turn_interval());
       if (requests[2].revents != 0) run_signal_handlers();
       // Read first, so that the tasks which were posted before request_stop still run.
       should_stop = is_stop_requested;
@@ -114,8 +118,11 @@ class UdpHost::Implementation {
   ReplyAddressTable reply_addresses;
   SendBatch send_batch{socket, reply_addresses, counters};
   FallbackSockets fallback_sockets;
+  std::optional<LivenessSender> liveness_sender;  // From the first notice on.
   Duration send_delay{};
+  Duration receive_delay{};
   Duration idle_time{};
+  double core_idle_share = 1;
   std::atomic<bool> is_stop_requested = false;
 
  private:
@@ -139,15 +146,19 @@ class UdpHost::Implementation {
   }
 
   void advance_endpoint(Endpoint& endpoint) {
-    next_time_ = endpoint.advance(update_time());
+    const TimePoint now = update_time();
+    receive_delay = std::max(now - read_time_, 0us);
+    next_time_ = endpoint.advance(now);
     send_batch.send_datagrams();
     fallback_sockets.send_datagrams();
-    send_delay = read_process_clock() - endpoint_time_;
+    send_delay = read_process_clock() - now;
+    if (liveness_sender) liveness_sender->record_turn(now);
   }
 
   void receive_datagrams(Endpoint& endpoint) {
     const auto deliver_batches = [&] {
       const bool may_have_more = receive_batch_.deliver_datagrams(endpoint, endpoint_time_);
+      read_time_ = receive_batch_.get_read_time();
       return fallback_sockets.deliver_datagrams(endpoint, endpoint_time_) || may_have_more;
     };
     if (!deliver_batches()) return;
@@ -184,6 +195,7 @@ class UdpHost::Implementation {
   PollTimer timer_;
   ReceiveBatch receive_batch_{socket, reply_addresses, counters};
   TimePoint endpoint_time_ = kDistantPast;  // The latest time that was passed to the endpoint.
+  TimePoint read_time_ = kNever;            // The datagrams that arrived earlier have been delivered.
   TurnLimiter turn_limiter_;
   IdleMeter idle_meter_;
   TimePoint idle_sample_time_;
@@ -218,6 +230,20 @@ void UdpHost::record_dial_response(const SocketAddress& address) {
 
 Duration UdpHost::get_send_delay() const {
   return implementation_->send_delay;
+}
+
+Duration UdpHost::get_receive_delay() const {
+  return implementation_->receive_delay;
+}
+
+void UdpHost::set_liveness_notices(const std::vector<LivenessNotice>& notices) {
+  Implementation& self = *implementation_;
+  std::vector<LivenessSender::Entry> entries;
+  entries.reserve(notices.size());
+  for (const LivenessNotice& notice : notices)
+    entries.push_back({notice, self.reply_addresses.get_entry(notice.destination).scope_id});
+  if (!self.liveness_sender) self.liveness_sender.emplace(self.socket);
+  self.liveness_sender->set_entries(std::move(entries));
 }
 
 void UdpHost::run_endpoint(Endpoint& endpoint) {
@@ -255,6 +281,10 @@ size_t UdpHost::get_receive_buffer_size() const {
 
 Duration UdpHost::get_idle_time() const {
   return implementation_->idle_time;
+}
+
+double UdpHost::get_core_idle_share() const {
+  return implementation_->core_idle_share;
 }
 
 std::vector<std::string> UdpHost::get_missing_features() const {

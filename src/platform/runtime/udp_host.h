@@ -54,6 +54,8 @@ class UdpHost final : public DatagramSink {
 
   MutableByteSpan allocate_datagram(const SocketAddress& destination, size_t size) override;
   [[nodiscard]] Duration get_send_delay() const override;
+  [[nodiscard]] Duration get_receive_delay() const override;
+  void set_liveness_notices(const std::vector<LivenessNotice>& notices) override;
   uint16_t open_fallback_socket(TimePoint now) override;
   void record_dial_response(const SocketAddress& address) override;
 
@@ -79,6 +81,8 @@ class UdpHost final : public DatagramSink {
   [[nodiscard]] UdpHostCounters get_counters() const;
   // How long the loop has waited between its turns, in total.
   [[nodiscard]] Duration get_idle_time() const;
+  // Of the cores that the process may use, in the last half second. Measured only with a busy_turn_interval.
+  [[nodiscard]] double get_core_idle_share() const;
   // A sentence for each optional socket option that the kernel refused, with its name and the consequence.
   [[nodiscard]] std::vector<std::string> get_missing_features() const;
 

@@ -85,6 +85,7 @@ TimePoint ClientEndpoint::update_dials(TimePoint now) {
 const char* ClientEndpoint::get_connection_error() const {
   if (edge_selector_.are_all_edges_unavailable()) return "every edge is full, is draining or has no parent";
   if (!gateways_.empty()) return nullptr;
+  if (is_handshake_deferred()) return "the gateway has no CPU time for another viewer";
   for (const SocketAddress& address : host_.gateway_addresses) {
     const DialStatus status = transport_.get_session_table().get_dial_status(address);
     if (status == DialStatus::kPeerNotTrusted) return "the gateway's credential is of another space, or is revoked";
@@ -99,6 +100,12 @@ const char* ClientEndpoint::get_connection_error() const {
   }
   return has_met_other_peer_ ? "a gateway address leads to a peer that is not a gateway of this credential's site"
                              : "no gateway answers";
+}
+
+bool ClientEndpoint::is_handshake_deferred() const {
+  return std::ranges::any_of(host_.gateway_addresses, [this](const SocketAddress& address) {
+    return transport_.get_session_table().get_dial_status(address) == DialStatus::kOverloaded;
+  });
 }
 
 const Identity& ClientEndpoint::get_identity() const {

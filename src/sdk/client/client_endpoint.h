@@ -54,6 +54,8 @@ class ClientEndpoint : public Endpoint, protected TransportListener {
   [[nodiscard]] const AirFollower& get_air_follower() const { return air_follower_; }
   [[nodiscard]] const Identity& get_identity() const;
   [[nodiscard]] bool is_gateway(PeerId peer) const;
+  // Whether a gateway has recently deferred the handshake for lack of CPU time.
+  [[nodiscard]] bool is_handshake_deferred() const;
   // Ends every session, and dials no more.
   void leave_gateways(TimePoint now);
 

@@ -59,6 +59,7 @@ void ViewerEndpoint::on_gateway_message(TimePoint now, PeerId gateway, Topic top
 
 TimePoint ViewerEndpoint::advance_client(TimePoint now) {
   host_time_ = now;
+  core_.set_handshake_deferred(is_handshake_deferred());
   const TimePoint next_time = core_.advance(now);
   get_transport().set_deadline(core_.get_deadline());
   update_poll_time(now);

@@ -81,6 +81,18 @@ TEST_F(CpuAdmissionTest, ShedsLaterWhileFramesAreInTime) {
   EXPECT_NE(get_limits(), Limits(6, kAll));
 }
 
+TEST_F(CpuAdmissionTest, HandshakesDisplaceUpperLayersButNoViewer) {
+  for (int count = 0; count < 3; ++count) add_viewer(ViewerClass::kOutside);
+  record_load(0.5);
+  for (int count = 0; count < 50; ++count) ASSERT_TRUE(admission_.accept_newcomer(ViewerClass::kOutside, 0));
+  record_load(1);
+  EXPECT_EQ(get_limits(), Limits(6, 1));
+  EXPECT_TRUE(admission_.accept_newcomer(ViewerClass::kOutside, 0));
+  record_load(1);
+  EXPECT_EQ(get_limits(), Limits(6, 1));
+  EXPECT_FALSE(admission_.accept_newcomer(ViewerClass::kOutside, 0));
+}
+
 TEST_F(CpuAdmissionTest, AdmitsEverythingAgainOnceTheLoopHasTime) {
   for (int count = 0; count < 3; ++count) add_viewer(ViewerClass::kOutside);
   ASSERT_NE(list_reductions().back(), Limits(6, kAll));

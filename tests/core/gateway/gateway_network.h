@@ -56,7 +56,9 @@ struct Node : DatagramSink {
   MutableByteSpan allocate_datagram(const SocketAddress& destination, size_t size) final {
     return outbox.emplace_back(destination, ByteVector(size)).second;
   }
+  void set_liveness_notices(const std::vector<LivenessNotice>& notices) final { liveness_notices = notices; }
 
+  std::vector<LivenessNotice> liveness_notices;
   SocketAddress address;
   Duration clock_offset;
   Duration true_time{};

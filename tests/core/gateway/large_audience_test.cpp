@@ -59,7 +59,7 @@ class LargeAudienceTest : public testing::Test {
 
   void run_with_load(double busy_share, int sample_count) {
     for (int count = 0; count < sample_count; ++count) {
-      node_.gateway.record_cpu_load(busy_share);
+      node_.gateway.record_cpu_load({.busy_share = busy_share});
       run_ticks(3);
     }
   }
@@ -144,6 +144,19 @@ TEST_F(LargeAudienceTest, ASaturatedGatewayShedsUpperLayersAndThenRefusesTheLast
   EXPECT_EQ(get_top_status(last).state, StreamState::kFlowing);
 }
 
+TEST_F(LargeAudienceTest, AGatewayThatRefusesViewersStartsNoHandshakeWithAnotherOutsideOne) {
+  run_with_load(1, CpuAdmission::kMaxRefusingSampleCount + 6);
+  const ScriptedPeer& outside = network_.connect_peer(node_, {Role::kViewer, "site0"}, kOutsideHost);
+  const ScriptedPeer& inside = network_.connect_peer(node_, {Role::kViewer, "site0"});
+  const ScriptedPeer& camera = network_.connect_peer(node_, {Role::kCamera, "site0", 5}, kOutsideHost);
+  run_with_load(1, 3);
+  EXPECT_EQ(outside.transport.get_session_table().get_dial_status(node_.address), DialStatus::kOverloaded);
+  EXPECT_NE(inside.gateway, PeerId::kNone);
+  EXPECT_NE(camera.gateway, PeerId::kNone);
+  run_with_load(0.5, 12);
+  EXPECT_NE(outside.gateway, PeerId::kNone);
+}
+
 // Every viewer has a session with both gateways.
 class LargeAudienceFailoverTest : public testing::Test {
  protected:
@@ -176,6 +189,25 @@ class LargeAudienceFailoverTest : public testing::Test {
   GatewayNode& standby_ = network_.start_gateway(0, make_large_config(1, 2));
   std::vector<ScriptedPeer*> viewers_;
 };
+
+// The active gateway falls silent, except for the notices that its host would send.
+TEST_F(LargeAudienceFailoverTest, LivenessNoticesDelayATakeoverOnlyForALimitedTime) {
+  const std::vector<LivenessNotice> notices = active_.liveness_notices;
+  ASSERT_EQ(notices.size(), 1);
+  const SocketAddress address = active_.address;
+  network_.kill_node(active_);
+  const auto send_notices = [&](Duration duration) {
+    for (Duration time{}; time < duration; time += kLivenessInterval) {
+      ByteVector datagram = notices[0].datagram;
+      standby_.gateway.receive_datagram(standby_.get_time(), address, datagram);
+      network_.run_for(kLivenessInterval);
+    }
+  };
+  send_notices(kMaxLivenessTime);
+  EXPECT_FALSE(standby_.gateway.is_active());
+  send_notices(70ms);
+  EXPECT_TRUE(standby_.gateway.is_active());
+}
 
 TEST_F(LargeAudienceFailoverTest, AFewUnreachedViewersCauseNoTakeover) {
   cut_viewers_from_active_gateway(5);

@@ -12,7 +12,7 @@ class LoadShedderTest : public testing::Test {
   void add_samples(int count, double busy_share, Duration turn_interval) {
     for (int index = 0; index < count; ++index) {
       shedder_.record_turn(now_ += turn_interval);
-      shedder_.record_load(busy_share);
+      shedder_.record_load({.busy_share = busy_share});
     }
   }
 
@@ -54,6 +54,18 @@ TEST_F(LoadShedderTest, OnlyVeryLongTurnsShedRelayingAndThenLowRanks) {
   add_samples(50, 1, 60ms);
   EXPECT_EQ(shedder_.get_layer_limit(0), 1);
   EXPECT_EQ(shedder_.get_layer_limit(1), 0);
+}
+
+TEST_F(LoadShedderTest, AThrottledLoopOnFullSharedCoresShedsBeforeItIsSaturated) {
+  const auto add_sample = [this](double core_idle_share) {
+    shedder_.record_turn(now_ += 30ms, 10ms);
+    shedder_.record_load({.busy_share = 0.3, .queue_share = 0.25, .core_idle_share = core_idle_share}, true);
+  };
+  for (int index = 0; index < 20; ++index) add_sample(0.3);
+  EXPECT_FALSE(shedder_.is_shedding());
+  add_sample(0.02);
+  add_sample(0.02);
+  EXPECT_EQ(shedder_.get_layer_limit(3), 1);
 }
 
 TEST_F(LoadShedderTest, IdleTimeUndoesEveryStep) {

@@ -39,6 +39,7 @@ class SessionNetwork {
     }
     // The network's filter must translate the socket_id, as a NAT would the port.
     uint16_t open_fallback_socket(TimePoint /*now*/) override { return fallback_socket_id; }
+    bool accept_viewer_hello(TimePoint /*now*/, const ViewerHello& /*hello*/) override { return accepts_viewers; }
     void on_session_connected(TimePoint /*now*/, PeerId peer, const Identity& identity) override {
       peers.emplace(peer, identity);
       events += '+';
@@ -63,6 +64,7 @@ class SessionNetwork {
     std::unique_ptr<SecurityProvider> security;
     SessionTable table;
     bool is_running = true;
+    bool accepts_viewers = true;
     uint16_t fallback_socket_id = 0;
     std::map<PeerId, Identity> peers;
     std::string events;  // '+' for each connection and '-' for each disconnection.

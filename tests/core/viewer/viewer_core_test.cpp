@@ -222,6 +222,14 @@ TEST_F(ViewerCoreTest, RefusesAViewInTimeWithEveryGatewayDead) {
   EXPECT_THAT(run_for(490ms), ElementsAre("status nyc/1 unreachable"));
 }
 
+TEST_F(ViewerCoreTest, ADeferredHandshakeIsALackOfCapacity) {
+  silence_times_ = {{kFirst, now_}, {kSecond, now_}};
+  run_for(1100ms);
+  core_.set_handshake_deferred(true);
+  set_ranking({"nyc/1"});
+  EXPECT_THAT(run_for(490ms), testing::Contains("status nyc/1 bandwidth"));
+}
+
 TEST_F(ViewerCoreTest, IgnoresAnAcknowledgementOfAViewThatWasNeverSent) {
   set_ranking({"nyc/1"});
   acknowledge_everywhere(7);

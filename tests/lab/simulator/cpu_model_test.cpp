@@ -47,14 +47,21 @@ TEST_F(CpuModelTest, OverloadedGatewayShedsUpperLayersAndRecovers) {
   EXPECT_GT(get_quality(16, 17), 0.99);
 }
 
-TEST_F(CpuModelTest, SlowTurnsShortenTheHeartbeatIntervalToTheStandby) {
-  const auto count_standby_packets = [this](double turn_ms) {
-    scenario_.sites[1].host = {.turn_ms = turn_ms, .cpu_share = 1};
-    run_scenario(1);
-    const bool is_first_active = simulation_->find_gateway(1, 0)->is_active();
-    return simulation_->find_gateway(1, is_first_active ? 1 : 0)->get_transport_statistics().received_packet_count;
-  };
-  EXPECT_GT(count_standby_packets(3), count_standby_packets(1) + 400);
+TEST_F(CpuModelTest, SuddenLongTurnsCauseNoTakeover) {
+  add_event(2, 3, scenario::LoadHost{1, {.turn_ms = 120, .cpu_share = 1}});
+  start_scenario(6);
+  simulation_->run_to_end();
+  for (const int index : {0, 1})
+    EXPECT_EQ(simulation_->get_gateway_status(1, *simulation_->find_gateway(1, index)).takeover_count, 0);
+}
+
+TEST_F(CpuModelTest, AnotherSiteIsToldThatTheSenderLacksCpuTime) {
+  scenario_.sites[0].gateway_count = 1;
+  add_event(1, 5, scenario::LoadHost{0, {.turn_ms = 200, .cpu_share = 1}});
+  start_scenario(6);
+  simulation_->run_until(5s);
+  const GatewayStatus status = simulation_->get_gateway_status(1, *simulation_->find_gateway(1, 0));
+  EXPECT_EQ(status.viewers.at(0).streams.at(0).detail, RefusalDetail::make_cpu_full(make_site_id("a")));
 }
 
 }  // namespace
