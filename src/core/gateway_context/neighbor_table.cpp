@@ -4,8 +4,8 @@
 #include <ranges>
 
 #include "core/base/error.h"
-
 #include "core/clock/peer_clock.h"
+#include "core/gateway_context/remote_gateway_selection.h"
 
 namespace viewcast {
 namespace {
@@ -18,37 +18,10 @@ constexpr Duration kFastHeartbeatLinger = 500ms;
 // A failed path is tried often, so that its return is noticed soon, until its session times out.
 constexpr Duration kFailedHeartbeatInterval = 100ms;
 
-// Terms restart with a site's last gateway, so a claim yields to any claim that arrived this long after it fell silent.
-constexpr Duration kSupersedeMargin = 150ms;
-// Two gateways report the arrival or the loss of one client less than this far apart.
-constexpr Duration kClientCountConfirmationTime = 220ms;
-// Every takeover is contested. Its claim is passed on only after this time, so that it does not delay the recovery.
-constexpr Duration kMinContestDuration = 1s;
-constexpr size_t kMaxContestedClaimCount = 64;
-
 // Mirrored messages only save a round trip in a crash, so those beyond this share of the uplink are left out.
 constexpr double kMirrorUplinkShare = 0.005;
 constexpr Duration kMirrorBurstTime = 2s;
 constexpr double kMirrorWireSize = 250;  // A typical delta, with its headers.
-
-bool has_higher_client_count(const PathHealth& health, const PathHealth& other) {
-  return health.unreached_client_kind_count == other.unreached_client_kind_count && other.reached_client_count &&
-         health.reached_client_count > other.reached_client_count;
-}
-
-// Ignores the client counts, which may have changed since `claims` was sent.
-bool contains_claim(const std::optional<std::vector<ContestedClaim>>& claims, const ContestedClaim& claim) {
-  return claims && std::ranges::any_of(*claims, [&](const ContestedClaim& other) {
-           return other.site == claim.site && other.gateway_index == claim.gateway_index && other.term == claim.term;
-         });
-}
-
-// Whether the clients that hear both gateways follow `rival`, and it has cameras and no fewer clients of either kind.
-bool supersedes_claim(const ContestedClaim& rival, const ContestedClaim& claim) {
-  return rival.gateway_index != claim.gateway_index &&
-         outranks_claim({.term = rival.term}, rival.gateway_index, {.term = claim.term}, claim.gateway_index) &&
-         rival.camera_count >= std::max(claim.camera_count, 1U) && rival.viewer_count >= claim.viewer_count;
-}
 
 }  // namespace
 
@@ -63,7 +36,7 @@ void NeighborTable::add_session(TimePoint now, PeerId peer) {
 
 void NeighborTable::remove_session(TimePoint now, PeerId peer) {
   const SiteId site = context_.peers.at(peer).site;
-  Neighbor& neighbor = neighbors_.at(site);
+  RemoteSite& neighbor = neighbors_.at(site);
   neighbor.sessions.erase(peer);
   update_link(now, site, neighbor);
   if (neighbor.sessions.empty()) neighbors_.erase(site);
@@ -76,8 +49,8 @@ void NeighborTable::receive_message(TimePoint now, PeerId peer, Topic topic, Byt
     return;
   }
   const SiteId site = context_.peers.at(peer).site;
-  Neighbor& neighbor = neighbors_.at(site);
-  Session& session = neighbor.sessions.at(peer);
+  RemoteSite& neighbor = neighbors_.at(site);
+  RemoteSession& session = neighbor.sessions.at(peer);
   if (topic == Topic::kGatewayRole) {
     session.role = context_.parse_message<GatewayRole>(bytes).value_or(session.role);
     session.claim_time = now;
@@ -96,8 +69,8 @@ void NeighborTable::receive_message(TimePoint now, PeerId peer, Topic topic, Byt
 
 void NeighborTable::receive_envelope(TimePoint now, PeerId peer, Topic topic, ForestEnvelope envelope) {
   const SiteId site = context_.peers.at(peer).site;
-  Neighbor& neighbor = neighbors_.at(site);
-  Session& session = neighbor.sessions.at(peer);
+  RemoteSite& neighbor = neighbors_.at(site);
+  RemoteSession& session = neighbor.sessions.at(peer);
   session.envelope_time = now;
   const ForestEnvelope& stored = session.forest_messages[topic] = std::move(envelope);
   if (neighbor.link.peer == peer) {
@@ -117,7 +90,7 @@ void NeighborTable::deliver_envelope(TimePoint now, SiteId site, Topic topic, co
 
 void NeighborTable::reset_links(TimePoint now) {
   if (!context_.forest) predecessor_term_.reset();
-  contested_claims_.clear();
+  claims_.clear_claims();
   context_.cpu_full_sites.clear();
   for (auto& [site, neighbor] : neighbors_) {
     close_link(neighbor, false);
@@ -160,85 +133,13 @@ void NeighborTable::advance(TimePoint now) {
   }
 }
 
-PeerId NeighborTable::select_active_gateway(const Neighbor& neighbor) const {
-  TimePoint newest_claim_time = kDistantPast;
-  for (const Session& session : std::views::values(neighbor.sessions)) {
-    if (session.role.is_active) newest_claim_time = std::max(newest_claim_time, session.claim_time);
-  }
-  PeerId best_peer = PeerId::kNone;
-  const Session* best = nullptr;
-  for (const auto& [peer, session] : neighbor.sessions) {
-    if (!session.role.is_active) continue;
-    if (context_.transport.get_last_receive_time(peer) + kSupersedeMargin < newest_claim_time) continue;
-    // Of two sessions with one identity and term, the later one is the restarted process.
-    if (best != nullptr && outranks_claim(best->role, best->gateway_index, session.role, session.gateway_index))
-      continue;
-    best_peer = peer;
-    best = &session;
-  }
-  return best_peer;
-}
-
-void NeighborTable::watch_rivals(TimePoint now, Neighbor& neighbor) {
-  const PeerId followed_peer = select_active_gateway(neighbor);
-  if (followed_peer == PeerId::kNone) return;
-  Session& followed = neighbor.sessions.at(followed_peer);
-  const Link& link = neighbor.link;
-  const bool is_fast =
-      link.peer == followed_peer && now > link.fast_start_time + kLinkMoveTimeout && now < link.fast_end_time;
-  const bool is_ping_due = now >= neighbor.next_ping_time;
-  for (auto& [peer, rival] : neighbor.sessions) {
-    if (peer == followed_peer || !rival.role.is_active) continue;
-    rival.rival_term = std::max({rival.rival_term, rival.role.term, followed.role.term});
-    const TimePoint receive_time = context_.transport.get_last_receive_time(peer);
-    if (receive_time < followed.claim_time || context_.failure_detector.is_silent(now, peer, kIdleLinkTimeout))
-      continue;
-    const TimePoint silence_start_time = context_.transport.get_last_receive_time(followed_peer);
-    if (receive_time > silence_start_time + (is_fast ? kLinkMoveTimeout : kIdleLinkTimeout)) rival.claim_time = now;
-    rival.advantage_start_time = has_higher_client_count(rival.peer_health, followed.peer_health)
-                                     ? std::min(rival.advantage_start_time, now)
-                                     : kNever;
-    const TimePoint confirmation_time = rival.advantage_start_time + kClientCountConfirmationTime;
-    if (now < confirmation_time) neighbor.next_poll_time = std::min(neighbor.next_poll_time, confirmation_time);
-    const bool reaches_more_clients = now >= confirmation_time || rival.peer_health.unreached_client_kind_count <
-                                                                      followed.peer_health.unreached_client_kind_count;
-    // Reported once for each failure, since two sites that each lack a different rival would raise the terms forever.
-    const bool is_only_receiver = !followed.peer_health.is_receiving && rival.peer_health.is_receiving &&
-                                  context_.transport.get_acknowledged_send_time(peer) >
-                                      context_.transport.get_acknowledged_send_time(followed_peer) + kLinkMoveTimeout &&
-                                  !std::exchange(followed.is_failure_reported, true);
-    if ((reaches_more_clients || is_only_receiver) &&
-        std::exchange(rival.own_health.lost_rival_term, rival.rival_term) != rival.rival_term)
-      context_.send_state(now, peer, Topic::kPathHealth, rival.own_health);
-    // The pings also keep the rival's own link up, so that it is ready to serve.
-    if (is_ping_due && link.fast_start_time != kNever) ping_gateway(now, neighbor, peer);
-  }
-}
-
-// Returns whether another gateway of the site is heard while the link's peer is silent, and pings them to find out.
-bool NeighborTable::check_other_gateways(TimePoint now, Neighbor& neighbor) {
-  const TimePoint overdue_time = context_.transport.get_last_receive_time(neighbor.link.peer) + kSupersedeMargin;
-  if (now < overdue_time) return false;
-  const bool is_ping_due = now >= neighbor.next_ping_time;
-  for (const PeerId peer : std::views::keys(neighbor.sessions)) {
-    if (context_.transport.get_last_receive_time(peer) > overdue_time) return true;
-    if (is_ping_due && peer != neighbor.link.peer) ping_gateway(now, neighbor, peer);
-  }
-  return false;
-}
-
-void NeighborTable::ping_gateway(TimePoint now, Neighbor& neighbor, PeerId peer) {
-  context_.transport.request_acknowledgement(now, peer);
-  neighbor.next_ping_time = now + kFastHeartbeatInterval;
-}
-
 // Returns whether both sides hear each other and have room for a link, and tells the peer of any change on this side.
-bool NeighborTable::check_path_health(TimePoint now, SiteId site, Neighbor& neighbor, PeerId peer) {
-  Session& session = neighbor.sessions.at(peer);
-  const Link& link = neighbor.link;
+bool NeighborTable::check_path_health(TimePoint now, SiteId site, RemoteSite& neighbor, PeerId peer) {
+  RemoteSession& session = neighbor.sessions.at(peer);
+  const SiteLink& link = neighbor.link;
   Duration timeout = session.own_health.is_receiving ? kIdleLinkTimeout : kFastLinkTimeout;
   if (link.peer == peer && now > link.fast_start_time + kFastLinkTimeout && now < link.fast_end_time)
-    timeout = check_other_gateways(now, neighbor) ? kReplacementTimeout : kFastLinkTimeout;
+    timeout = check_other_gateways(context_, now, neighbor) ? kReplacementTimeout : kFastLinkTimeout;
   const PathHealth& peer_health = session.peer_health;
   const bool is_below_link_limit = link.peer != PeerId::kNone ||
                                    link_count_ < context_.config.planned_link_count + kMaxExtraLinkCount ||
@@ -250,86 +151,25 @@ bool NeighborTable::check_path_health(TimePoint now, SiteId site, Neighbor& neig
                           .unreached_client_kind_count = unreached_client_kind_count_,
                           .reached_client_count = reached_client_count_,
                           .reached_camera_count = reached_camera_count_,
-                          .contested_claims = list_contested_claims(site),
-                          .superseded_claims = list_superseded_claims(peer, session),
+                          .contested_claims = claims_.list_contested_claims(site),
+                          .superseded_claims = claims_.list_superseded_claims(peer, session),
                           .is_cpu_full = context_.is_cpu_full()};
   if (std::exchange(session.own_health, health) != health) context_.send_state(now, peer, Topic::kPathHealth, health);
   return health.is_receiving && !health.is_full && peer_health.is_receiving && !peer_health.is_full;
 }
 
-std::optional<ContestedClaim> NeighborTable::get_contested_claim(SiteId site, const Session& session) {
-  const PathHealth& health = session.peer_health;
-  if (!session.role.is_active || !health.reached_camera_count || !health.reached_client_count) return std::nullopt;
-  return ContestedClaim{.site = site,
-                        .gateway_index = session.gateway_index,
-                        .term = session.role.term,
-                        .camera_count = *health.reached_camera_count,
-                        .viewer_count = *health.reached_client_count - *health.reached_camera_count};
-}
-
-std::optional<std::vector<ContestedClaim>> NeighborTable::list_contested_claims(SiteId receiver) const {
-  if (contested_claims_.empty() || get_link_peer(receiver) == PeerId::kNone) return std::nullopt;
-  std::vector<ContestedClaim> claims;
-  for (const auto& [site, claim] : contested_claims_) {
-    if (site != receiver && claims.size() < kMaxContestedClaimCount) claims.push_back(claim);
-  }
-  return claims.empty() ? std::nullopt : std::optional(std::move(claims));
-}
-
-std::optional<std::vector<ContestedClaim>> NeighborTable::list_superseded_claims(PeerId receiver_peer,
-                                                                                 const Session& receiver) const {
-  if (!receiver.peer_health.contested_claims) return std::nullopt;
-  std::vector<ContestedClaim> claims;
-  for (const ContestedClaim& claim :
-       *receiver.peer_health.contested_claims | std::views::take(kMaxContestedClaimCount)) {
-    const PeerId peer = get_link_peer(claim.site);
-    if (peer == PeerId::kNone || !neighbors_.at(claim.site).sessions.contains(peer)) continue;
-    const std::optional rival = get_contested_claim(claim.site, neighbors_.at(claim.site).sessions.at(peer));
-    // Terms restart with a site's last gateway, so a rival counts only once it has been heard after the claim.
-    const bool is_alive = context_.transport.get_last_receive_time(peer) > receiver.health_time ||
-                          contains_claim(receiver.own_health.superseded_claims, claim);
-    if (!rival || !is_alive || !supersedes_claim(*rival, claim)) continue;
-    // The receiver closes its link, which carries tracks and its own streams, so this site must relay them in time.
-    // A third of the deadline is reserved for encoding and for the transfers.
-    const Duration relayed_delay = context_.transport.get_path_status(peer).inbound_delay +
-                                   context_.transport.get_path_status(receiver_peer).one_way_delay;
-    if (relayed_delay < context_.config.deadline * 2 / 3) claims.push_back(claim);
-  }
-  return claims.empty() ? std::nullopt : std::optional(std::move(claims));
-}
-
-// Records the claim of `session` if it is contested. Returns false if a linked site reports it as superseded.
-bool NeighborTable::check_claim(TimePoint now, SiteId site, const Session& session) {
-  const std::optional claim = get_contested_claim(site, session);
-  if (!claim || now < session.contest_start_time + kMinContestDuration) return true;
-  contested_claims_[site] = *claim;
-  return std::ranges::none_of(std::views::values(neighbors_), [&](const Neighbor& relay) {
-    const auto entry = relay.sessions.find(relay.link.peer);
-    return entry != relay.sessions.end() && contains_claim(entry->second.peer_health.superseded_claims, *claim);
-  });
-}
-
-// check_path_health resets follows_sibling for selected_peer. A standby has it unset, ready for its takeover.
-void NeighborTable::notify_unselected_gateways(TimePoint now, Neighbor& neighbor, PeerId selected_peer) {
-  for (auto& [peer, session] : neighbor.sessions) {
-    const bool follows_sibling = session.role.is_active && selected_peer != PeerId::kNone;
-    if (peer != selected_peer && std::exchange(session.own_health.follows_sibling, follows_sibling) != follows_sibling)
-      context_.send_state(now, peer, Topic::kPathHealth, session.own_health, false);
-  }
-}
-
-void NeighborTable::update_link(TimePoint now, SiteId site, Neighbor& neighbor) {
+void NeighborTable::update_link(TimePoint now, SiteId site, RemoteSite& neighbor) {
   if (!context_.forest) return;
-  watch_rivals(now, neighbor);
-  const PeerId peer = select_active_gateway(neighbor);
-  notify_unselected_gateways(now, neighbor, peer);
-  contested_claims_.erase(site);
+  watch_rivals(context_, now, neighbor);
+  const PeerId peer = select_active_gateway(context_, neighbor);
+  notify_unselected_gateways(context_, now, neighbor, peer);
+  claims_.remove_claim(site);
   context_.cpu_full_sites.erase(site);
   if (peer != PeerId::kNone && neighbor.sessions.at(peer).peer_health.is_cpu_full &&
       !context_.failure_detector.is_silent(now, peer, kIdleSilenceTimeout))
     context_.cpu_full_sites.insert(site);
   if (peer == PeerId::kNone || !check_path_health(now, site, neighbor, peer) ||
-      !check_claim(now, site, neighbor.sessions.at(peer))) {
+      !claims_.check_claim(now, site, neighbor.sessions.at(peer))) {
     // The successor's claim may trail the news that its predecessor stepped down. Until then the link stays.
     const auto current = neighbor.sessions.find(neighbor.link.peer);
     if (peer == PeerId::kNone && current != neighbor.sessions.end() &&
@@ -346,8 +186,8 @@ void NeighborTable::update_link(TimePoint now, SiteId site, Neighbor& neighbor) 
   }
 }
 
-void NeighborTable::open_link(TimePoint now, SiteId site, Neighbor& neighbor, PeerId peer) {
-  const Session& session = neighbor.sessions.at(peer);
+void NeighborTable::open_link(TimePoint now, SiteId site, RemoteSite& neighbor, PeerId peer) {
+  const RemoteSession& session = neighbor.sessions.at(peer);
   VIEWCAST_ASSERT(context_.forest != nullptr && session.role.is_active);
   const Duration round_trip_time = context_.transport.get_path_status(peer).round_trip_time;
   const bool had_link = neighbor.link.peer != PeerId::kNone;
@@ -372,14 +212,14 @@ void NeighborTable::open_link(TimePoint now, SiteId site, Neighbor& neighbor, Pe
   listener_.on_link_up(now, site, peer, resend_time);
 }
 
-void NeighborTable::close_link(Neighbor& neighbor, bool is_peer_draining) {
+void NeighborTable::close_link(RemoteSite& neighbor, bool is_peer_draining) {
   const PeerId peer = std::exchange(neighbor.link, {}).peer;
   if (peer == PeerId::kNone) return;
   VIEWCAST_ASSERT(link_count_ > 0);
   --link_count_;
   if (neighbor.sessions.contains(peer)) {
     context_.transport.set_probing(peer, false);
-    const Session& session = neighbor.sessions.at(peer);
+    const RemoteSession& session = neighbor.sessions.at(peer);
     const bool has_failed = context_.forest && session.role.is_active && !session.peer_health.is_full;
     context_.transport.set_heartbeat_interval(peer,
                                               has_failed ? kFailedHeartbeatInterval : kStandbyLinkHeartbeatInterval);
@@ -387,8 +227,8 @@ void NeighborTable::close_link(Neighbor& neighbor, bool is_peer_draining) {
   listener_.on_link_down(peer, neighbor.sessions.contains(peer) && !is_peer_draining);
 }
 
-void NeighborTable::update_link_activity(TimePoint now, SiteId site, Neighbor& neighbor) {
-  Link& link = neighbor.link;
+void NeighborTable::update_link_activity(TimePoint now, SiteId site, RemoteSite& neighbor) {
+  SiteLink& link = neighbor.link;
   const bool is_in_use = context_.forest->is_neighbor_in_use(site);
   if (is_in_use) {
     if (link.fast_start_time == kNever) {
@@ -405,8 +245,8 @@ void NeighborTable::update_link_activity(TimePoint now, SiteId site, Neighbor& n
   if (std::exchange(link.is_probing, is_probing) != is_probing) context_.transport.set_probing(link.peer, is_probing);
 }
 
-void NeighborTable::report_path(TimePoint now, SiteId site, Neighbor& neighbor) {
-  const Link& link = neighbor.link;
+void NeighborTable::report_path(TimePoint now, SiteId site, RemoteSite& neighbor) {
+  const SiteLink& link = neighbor.link;
   const PathStatus path = context_.transport.get_path_status(link.peer);
   if (link.is_probing) path_seeds_[site] = path.seed;
   context_.forest->set_neighbor_path(
@@ -461,14 +301,9 @@ void NeighborTable::disconnect_site(TimePoint now, SiteId site) {
   }
 }
 
-PeerId NeighborTable::get_link_peer(SiteId site) const {
-  const auto entry = neighbors_.find(site);
-  return entry == neighbors_.end() ? PeerId::kNone : entry->second.link.peer;
-}
-
 PeerId NeighborTable::find_active_gateway(SiteId site) const {
   const auto entry = neighbors_.find(site);
-  return entry == neighbors_.end() ? PeerId::kNone : select_active_gateway(entry->second);
+  return entry == neighbors_.end() ? PeerId::kNone : select_active_gateway(context_, entry->second);
 }
 
 bool NeighborTable::is_gateway_active(PeerId peer) const {
@@ -477,7 +312,7 @@ bool NeighborTable::is_gateway_active(PeerId peer) const {
 
 void NeighborTable::announce_declined_takeover(TimePoint now, bool declines_takeover) {
   if (!std::exchange(declines_takeover_, declines_takeover) && !declines_takeover) return;
-  for (Neighbor& neighbor : std::views::values(neighbors_)) {
+  for (RemoteSite& neighbor : std::views::values(neighbors_)) {
     for (auto& [peer, session] : neighbor.sessions) {
       if (std::exchange(session.own_health.declines_takeover, declines_takeover) != declines_takeover)
         context_.send_state(now, peer, Topic::kPathHealth, session.own_health);
@@ -492,8 +327,8 @@ bool NeighborTable::is_takeover_declined(PeerId peer) const {
 std::optional<LinkStatus> NeighborTable::get_link_status(TimePoint now, SiteId site) const {
   const auto entry = neighbors_.find(site);
   if (entry == neighbors_.end()) return std::nullopt;
-  const Neighbor& neighbor = entry->second;
-  const PeerId peer = context_.forest ? neighbor.link.peer : select_active_gateway(neighbor);
+  const RemoteSite& neighbor = entry->second;
+  const PeerId peer = context_.forest ? neighbor.link.peer : select_active_gateway(context_, neighbor);
   if (peer == PeerId::kNone) return std::nullopt;
   const PathStatus path = context_.transport.get_path_status(peer);
   // An idle link stays open until kIdleLinkTimeout, but after two missed heartbeats it no longer shows that the site is
@@ -534,7 +369,7 @@ std::vector<SiteId> NeighborTable::get_reached_sites(TimePoint now) const {
   std::vector<SiteId> sites;
   for (const auto& [site, neighbor] : neighbors_) {
     if (neighbor.link.peer == PeerId::kNone) {
-      const PeerId peer = select_active_gateway(neighbor);
+      const PeerId peer = select_active_gateway(context_, neighbor);
       const TimePoint oldest_time =
           std::max(neighbor.link_close_time, now - kIdleLinkTimeout - context_.failure_detector.get_allowance());
       if (peer == PeerId::kNone || context_.transport.get_acknowledged_send_time(peer) < oldest_time) continue;
@@ -555,8 +390,8 @@ std::vector<ReplicatedPath> NeighborTable::save_paths() const {
 
 void NeighborTable::continue_term(uint64_t term, TimePoint start_time) {
   predecessor_term_ = term;
-  for (Neighbor& neighbor : std::views::values(neighbors_)) {
-    for (Session& session : std::views::values(neighbor.sessions)) {
+  for (RemoteSite& neighbor : std::views::values(neighbors_)) {
+    for (RemoteSession& session : std::views::values(neighbor.sessions)) {
       // The replica has newer bids than these, since only urgent changes are mirrored.
       if (session.envelope_time < start_time) session.forest_messages.clear();
     }

@@ -6,30 +6,16 @@
 //
 // Urgent requests and answers are mirrored to the other site's standbys. A successor takes those that its predecessor
 // may have missed, which saves a join that coincides with a crash a round trip.
-//
-// Gateways that cannot reach each other are both active, and neither notices the other's crash. The one that the link
-// does not follow is a rival. When the followed gateway falls silent, the link moves to a rival that is still heard,
-// and tells it to renew its claim for all other sites. A rival is told so too when it reaches more of its site's
-// cameras and viewers than the followed gateway.
-//
-// A site may hear only the rival that the cameras do not follow. It therefore names each gateway that may have a rival
-// to its other neighbours. While one of them has a link to a better rival, the site has no link, and uses relays.
 #pragma once
 
 #include <map>
 #include <set>
 
 #include "core/base/leaky_bucket.h"
-#include "core/gateway_context/gateway_context.h"
+#include "core/gateway_context/contested_claims.h"
 #include "core/gateway_context/gateway_status.h"
 
 namespace viewcast {
-
-// Whether gateway `index`, claiming `role`, wins against another claim of the same site.
-constexpr bool outranks_claim(const GatewayRole& role, uint16_t index, const GatewayRole& other_role,
-                              uint16_t other_index) {
-  return role.term != other_role.term ? role.term > other_role.term : index < other_index;
-}
 
 class NeighborListener {
  public:
@@ -70,7 +56,7 @@ class NeighborTable {
   [[nodiscard]] bool is_site_dialed(SiteId site) const { return dialed_sites_.contains(site); }
 
   // PeerId::kNone unless the link is up.
-  [[nodiscard]] PeerId get_link_peer(SiteId site) const;
+  [[nodiscard]] PeerId get_link_peer(SiteId site) const { return viewcast::get_link_peer(neighbors_, site); }
   [[nodiscard]] size_t get_link_count() const { return link_count_; }
   [[nodiscard]] bool has_few_links() const { return link_count_ < kMinLinkCount; }
   // PeerId::kNone if no connected gateway of the site claims to be active.
@@ -94,59 +80,20 @@ class NeighborTable {
   void continue_term(uint64_t term, TimePoint start_time);
 
  private:
-  struct Session {
-    uint16_t gateway_index = 0;
-    GatewayRole role;
-    TimePoint claim_time;     // When `role` arrived, or outlasted the gateway that was followed in its stead.
-    uint64_t rival_term = 0;  // Unless 0, another claim was followed during this one. It is the higher of their terms.
-    TimePoint advantage_start_time = kNever;  // Since when this rival reaches more clients than the followed gateway.
-    PathHealth peer_health;
-    TimePoint health_time = kDistantPast;   // When peer_health arrived.
-    TimePoint contest_start_time = kNever;  // Since when peer_health has had reached_camera_count.
-    bool is_failure_reported = false;       // To a rival, since peer_health.is_receiving became false.
-    PathHealth own_health;
-    std::map<Topic, ForestEnvelope> forest_messages;
-    TimePoint envelope_time = kDistantPast;  // When the newest of them arrived.
-  };
-  struct Link {
-    PeerId peer = PeerId::kNone;
-    uint64_t term = 0;
-    TimePoint grace_end_time;  // The peer cannot have reacted to the link before this time.
-    TimePoint fast_start_time = kNever;
-    TimePoint fast_end_time = kDistantPast;
-    bool is_probing = false;
-  };
-  struct Neighbor {
-    std::map<PeerId, Session> sessions;
-    Link link;
-    TimePoint link_close_time = kDistantPast;
-    TimePoint next_poll_time = kDistantPast;
-    TimePoint next_ping_time = kDistantPast;  // Of the gateways beside the link's peer.
-  };
-
   void receive_envelope(TimePoint now, PeerId peer, Topic topic, ForestEnvelope envelope);
   void deliver_envelope(TimePoint now, SiteId site, Topic topic, const ForestEnvelope& envelope);
-  [[nodiscard]] PeerId select_active_gateway(const Neighbor& neighbor) const;
-  void watch_rivals(TimePoint now, Neighbor& neighbor);
-  bool check_other_gateways(TimePoint now, Neighbor& neighbor);
-  void ping_gateway(TimePoint now, Neighbor& neighbor, PeerId peer);
   void disconnect_site(TimePoint now, SiteId site);
-  bool check_path_health(TimePoint now, SiteId site, Neighbor& neighbor, PeerId peer);
-  [[nodiscard]] static std::optional<ContestedClaim> get_contested_claim(SiteId site, const Session& session);
-  [[nodiscard]] std::optional<std::vector<ContestedClaim>> list_contested_claims(SiteId receiver) const;
-  [[nodiscard]] std::optional<std::vector<ContestedClaim>> list_superseded_claims(PeerId receiver_peer,
-                                                                                  const Session& receiver) const;
-  bool check_claim(TimePoint now, SiteId site, const Session& session);
-  void notify_unselected_gateways(TimePoint now, Neighbor& neighbor, PeerId selected_peer);
-  void update_link(TimePoint now, SiteId site, Neighbor& neighbor);
-  void open_link(TimePoint now, SiteId site, Neighbor& neighbor, PeerId peer);
-  void close_link(Neighbor& neighbor, bool is_peer_draining);
-  void update_link_activity(TimePoint now, SiteId site, Neighbor& neighbor);
-  void report_path(TimePoint now, SiteId site, Neighbor& neighbor);
+  bool check_path_health(TimePoint now, SiteId site, RemoteSite& neighbor, PeerId peer);
+  void update_link(TimePoint now, SiteId site, RemoteSite& neighbor);
+  void open_link(TimePoint now, SiteId site, RemoteSite& neighbor, PeerId peer);
+  void close_link(RemoteSite& neighbor, bool is_peer_draining);
+  void update_link_activity(TimePoint now, SiteId site, RemoteSite& neighbor);
+  void report_path(TimePoint now, SiteId site, RemoteSite& neighbor);
 
   GatewayContext& context_;
   NeighborListener& listener_;
-  std::map<SiteId, Neighbor> neighbors_;
+  RemoteSiteMap neighbors_;
+  ContestedClaims claims_{context_, neighbors_};
   std::map<SiteId, PathSeed> path_seeds_;  // They outlast the sessions, which a long pause ends.
   std::set<SiteId> dialed_sites_;
   size_t link_count_ = 0;
@@ -155,7 +102,6 @@ class NeighborTable {
   uint8_t unreached_client_kind_count_ = 0;
   std::optional<uint32_t> reached_client_count_;
   std::optional<uint32_t> reached_camera_count_;
-  std::map<SiteId, ContestedClaim> contested_claims_;  // Of the selected gateways whose paths work.
   std::optional<uint64_t> predecessor_term_;
   LeakyBucket mirror_budget_;
   IntervalTimer poll_timer_;
