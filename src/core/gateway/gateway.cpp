@@ -110,7 +110,9 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
 
   void follow_access(TimePoint now) {
     const bool has_air_changed = parts_.air_switch.take_change();
-    if (parts_.access.poll_changes(now) || has_air_changed) parts_.viewers.mark_viewers_changed();
+    const bool has_access_changed = parts_.access.poll_changes(now);
+    if (has_access_changed) parts_.viewer_forwarder.remove_forbidden_subscriptions(now);
+    if (has_access_changed || has_air_changed) parts_.viewers.mark_viewers_changed();
     if (has_air_changed) parts_.membership.update_own_record();
     if (has_air_changed) parts_.browsers.mark_access_changed();
   }

@@ -249,6 +249,7 @@ void ViewerService::update_subscriptions(TimePoint now, PeerId peer, const Nativ
          .weight = get_rank_weight(index),
          .is_ranked = index < request.ranking.size(),
          .accepts_partial_frames = request.accepts_partial_frames,
+         .is_outside = context_.access->is_outside(peer),
          .deadline = status_builder_.get_shorter_deadline(request).value_or(context_.config.deadline),
          .needs_full_quality = request.is_recording && !context_.access->is_outside(peer)});
   }

@@ -201,9 +201,9 @@ bool KeyframeRouter::refresh_waiter(TimePoint now, PeerId peer, Waiter& waiter) 
   KeyframeRequest& request = waiter.request;
   if (request.kind == KeyframeRequestKind::kPredicted)
     return context_.access->may_send(peer, request.track.site, request.track.camera_index, now, /*is_private=*/false);
-  const ViewerForwarder::Subscribers& subscribers = viewers_.get_subscribers(request.track.get_stream());
-  if (!subscribers.contains(peer)) return false;
-  const ViewerSubscription& subscription = subscribers.at(peer);
+  const ViewerSubscription* found = viewers_.find_subscription(peer, request.track.get_stream());
+  if (found == nullptr) return false;
+  const ViewerSubscription& subscription = *found;
   request.is_optional = subscription.accepts_partial_frames && request.track.layer > 0;
   float utility = 0;
   for (const TrackDescriptor& layer : context_.forest->get_layers(subscription.stream) |

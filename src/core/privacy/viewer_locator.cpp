@@ -21,7 +21,9 @@ void ViewerLocator::add_viewer(TimePoint now, PeerId peer) {
   const bool is_probably_near = path.one_way_delay + path.inbound_delay <= LanEvidence::kMaxRoundTripTime;
   Viewer& viewer = viewers_[peer];
   viewer.undecided_end_time = is_probably_near ? now + kMaxUndecidedDuration : now;
+  const bool was_changed = is_changed_;
   update_viewer(now, peer, viewer);
+  is_changed_ = was_changed;  // A first location replaces no result.
 }
 
 void ViewerLocator::remove_peer(PeerId peer) {
