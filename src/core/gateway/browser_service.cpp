@@ -18,8 +18,6 @@ constexpr double kBrowserWireOverhead = 1.06;
 constexpr uint32_t kClockId = 1;
 // Two and a half polls.
 constexpr Duration kHeartbeatLifetime = 250ms;
-// The shared bids are scaled so that the highest is at most that of this many viewers' first rank.
-constexpr auto kMaxSharedWeight = static_cast<float>(GuestBids::kMaxSeparateViewCount);
 constexpr size_t kMaxSharedStreamCount = 256;
 
 float to_weight(int64_t summed_weight) {
@@ -202,15 +200,12 @@ bool BrowserService::is_withdrawn(StreamId stream) const {
 
 ViewDemand BrowserService::make_shared_bid() const {
   ViewDemand view{.accepts_partial_frames = true, .viewer = kOutsidePeer};
-  float max_weight = kMaxSharedWeight;
   for (const auto& [stream, audience] : demand_.streams) {
-    max_weight = std::max(max_weight, to_weight(audience.weights[0]));
     if (audience.weights[0] > 0)
       view.streams.push_back({stream, to_weight(audience.weights[0]), count_layers(audience.weights)});
-    if (audience.predicted_weight > 0)
-      view.predicted.push_back({stream, std::min(to_weight(audience.predicted_weight), 1.0F)});
+    if (audience.predicted_weight > 0) view.predicted.push_back({stream, to_weight(audience.predicted_weight)});
   }
-  for (StreamDemand& demand : view.streams) demand.weight *= kMaxSharedWeight / max_weight;
+  limit_shared_bid(view);
   for (std::vector<StreamDemand>* demands : {&view.streams, &view.predicted}) {
     std::ranges::stable_sort(*demands, std::greater(), &StreamDemand::weight);
     demands->resize(std::min(demands->size(), kMaxSharedStreamCount));

@@ -1,5 +1,6 @@
 #include "core/gateway/guest_bids.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace viewcast {
@@ -22,6 +23,14 @@ void GuestBids::merge_last_view(const Identity& identity, std::vector<ViewDemand
       first.layer_limit = std::max(first.layer_limit, demand.layer_limit);
     }
   }
+}
+
+void limit_shared_bid(ViewDemand& bid) {
+  constexpr auto kMaxWeight = static_cast<float>(GuestBids::kMaxSeparateViewCount);
+  float max_weight = kMaxWeight;
+  for (const StreamDemand& demand : bid.streams) max_weight = std::max(max_weight, demand.weight);
+  for (StreamDemand& demand : bid.streams) demand.weight *= kMaxWeight / max_weight;
+  for (StreamDemand& demand : bid.predicted) demand.weight = std::min(demand.weight, 1.0F);
 }
 
 }  // namespace viewcast

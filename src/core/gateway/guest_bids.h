@@ -29,4 +29,8 @@ class GuestBids {
   std::map<Identity, Guest> guests_;
 };
 
+// Scales a bid that many spectators share, so that its highest weight is at most that of kMaxSeparateViewCount viewers'
+// first rank, and no predicted stream's exceeds that of one.
+void limit_shared_bid(ViewDemand& bid);
+
 }  // namespace viewcast

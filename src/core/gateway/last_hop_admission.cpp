@@ -8,13 +8,41 @@
 namespace viewcast {
 namespace {
 
+// The layers that the site has. Without all of them, a viewer that needs whole frames gets none.
+std::span<const TrackDescriptor> get_available_layers(const LastHopStream& stream, bool accepts_partial_frames) {
+  if (stream.available_layer_count >= stream.layers.size()) return stream.layers;
+  return stream.layers.first(accepts_partial_frames ? stream.available_layer_count : 0);
+}
+
+// Admits the whole view if all of it fits. Its order of values then does not matter.
+bool admit_whole_view(std::span<const LastHopStream> streams, bool accepts_partial_frames, const Budget& budget,
+                      OutsideViewerBudget* outside_budget) {
+  BitRate base_rate;
+  BitRate upper_rate;
+  for (const LastHopStream& stream : streams) {
+    std::span layers = get_available_layers(stream, accepts_partial_frames);
+    if (accepts_partial_frames)
+      layers = layers.first(std::min<size_t>(layers.size(), std::max<size_t>(stream.layer_limit, 1)));
+    for (size_t layer = 0; layer < layers.size(); ++layer)
+      (layer == 0 && (accepts_partial_frames || layers.size() == 1) ? base_rate : upper_rate) += layers[layer].rate;
+  }
+  const auto fits_budget = [](BitRate rate, const Budget& limit) {
+    return !limit.min_skipped_rate && rate <= limit.get_spare_rate();
+  };
+  if (!fits_budget(base_rate + upper_rate, budget)) return false;
+  if (outside_budget == nullptr) return true;
+  if (!fits_budget(base_rate, outside_budget->base_layers) || !fits_budget(upper_rate, outside_budget->upper_layers))
+    return false;
+  outside_budget->base_layers.admitted_rate += base_rate;
+  outside_budget->upper_layers.admitted_rate += upper_rate;
+  return true;
+}
+
 std::vector<StreamValuation> value_streams(std::span<const LastHopStream> streams, bool accepts_partial_frames) {
   std::vector<StreamValuation> valuations;
   for (const LastHopStream& stream : streams) {
-    size_t layer_count = std::min<size_t>(stream.layers.size(), stream.available_layer_count);
-    if (!accepts_partial_frames && layer_count < stream.layers.size()) layer_count = 0;
-    valuations.push_back(
-        value_stream(stream.weight, stream.layers.first(layer_count), accepts_partial_frames, stream.layer_limit));
+    valuations.push_back(value_stream(stream.weight, get_available_layers(stream, accepts_partial_frames),
+                                      accepts_partial_frames, stream.layer_limit));
   }
   enforce_rank_order(valuations);
   return valuations;
@@ -24,8 +52,10 @@ std::vector<StreamValuation> value_streams(std::span<const LastHopStream> stream
 
 std::vector<uint8_t> admit_last_hop(std::span<const LastHopStream> streams, bool accepts_partial_frames,
                                     BitRate capacity, OutsideViewerBudget* outside_budget) {
-  const std::vector<StreamValuation> valuations = value_streams(streams, accepts_partial_frames);
   Budget budget = make_budget(capacity);
+  std::vector<uint8_t> limits(streams.size(), kMaxLayerCount);
+  if (admit_whole_view(streams, accepts_partial_frames, budget, outside_budget)) return limits;
+  const std::vector<StreamValuation> valuations = value_streams(streams, accepts_partial_frames);
   // A stream's base is one claim, and each further layer another.
   std::vector<Claim> claims;
   for (size_t index = 0; index < streams.size(); ++index) {
@@ -46,7 +76,6 @@ std::vector<uint8_t> admit_last_hop(std::span<const LastHopStream> streams, bool
     }
   }
   admit_claims(claims);
-  std::vector<uint8_t> limits(streams.size(), kMaxLayerCount);
   for (const Claim& claim : claims) {
     uint8_t& limit = limits[claim.index / kMaxLayerCount];
     if (claim.full_budget != nullptr) limit = std::min<uint8_t>(limit, claim.index % kMaxLayerCount);

@@ -21,6 +21,17 @@ constexpr size_t kMaxTurnStatusCount = 128;
 // From a view request until the Forest has judged its streams by its deadline.
 constexpr Duration kMaxDemandDelay = 100ms;
 
+// Whether the last hop's capacity is a figure of the viewer's statuses, or decides if its key frames are in time.
+bool depends_on_capacity(const NativeViewer& viewer) {
+  for (size_t index = 0; index < viewer.streams.size(); ++index) {
+    if (viewer.limit_causes[index] == LimitCause::kLastHop && viewer.last_hop_limits[index] < kMaxLayerCount)
+      return true;
+  }
+  return std::ranges::any_of(viewer.statuses, [](const StreamStatus& status) {
+    return std::ranges::any_of(status.layers, &TrackDescriptor::is_inter_coded, &LayerStatus::descriptor);
+  });
+}
+
 bool is_near_rate(BitRate rate, BitRate other) {
   constexpr double kMaxRatio = 1.1;
   return std::max(rate, other) <= std::min(rate, other) * kMaxRatio;
@@ -57,7 +68,7 @@ void ViewerService::remove_viewer(TimePoint now, PeerId peer) {
   forwarder_.set_subscriptions(now, peer, {});
   viewers_.erase(peer);
   changed_viewers_.erase(peer);
-  demand_.mark_weights_changed();
+  demand_.remove_view(peer);
 }
 
 void ViewerService::receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes) {
@@ -102,8 +113,7 @@ void ViewerService::receive_request(TimePoint now, PeerId peer, ViewRequest requ
   viewer.request = std::move(request);
   viewer.request_time = now;
   viewer.is_paused = false;
-  changed_viewers_.insert(peer);
-  demand_.mark_weights_changed();
+  mark_viewer_changed(peer);
 }
 
 void ViewerService::reset_service(TimePoint now) {
@@ -113,7 +123,7 @@ void ViewerService::reset_service(TimePoint now) {
     forwarder_.set_subscriptions(now, peer, {});
     std::ranges::fill(viewer.last_hop_limits, kMaxLayerCount);
     context_.transport.set_probing(peer, context_.is_serving());
-    changed_viewers_.insert(peer);
+    mark_viewer_changed(peer);
   }
   demand_.mark_streams_changed();
 }
@@ -129,13 +139,17 @@ void ViewerService::record_cpu_load(const CpuLoad& load) {
   poll_timer_.expire_now();
 }
 
+void ViewerService::mark_viewer_changed(PeerId peer) {
+  changed_viewers_.insert(peer);
+  demand_.mark_view_changed(peer);
+}
+
 void ViewerService::mark_viewers_changed() {
   if (has_large_audience()) {
     are_all_viewers_changed_ = true;
     return;
   }
-  for (const PeerId peer : std::views::keys(viewers_)) changed_viewers_.insert(peer);
-  demand_.mark_weights_changed();
+  for (const PeerId peer : std::views::keys(viewers_)) mark_viewer_changed(peer);
 }
 
 void ViewerService::update_demand(TimePoint now) {
@@ -152,9 +166,8 @@ void ViewerService::update_demand(TimePoint now) {
 void ViewerService::poll_viewers(TimePoint now) {
   admission_.begin_round(viewers_);
   const bool are_all_changed = std::exchange(are_all_viewers_changed_, false);
-  if (are_all_changed) demand_.mark_weights_changed();
   for (auto& [peer, viewer] : viewers_) {
-    if (are_all_changed) changed_viewers_.insert(peer);
+    if (are_all_changed) mark_viewer_changed(peer);
     if (viewer.request) poll_viewer(now, peer, viewer, *viewer.request);
   }
   admission_.end_round(viewers_.size());
@@ -170,28 +183,27 @@ bool ViewerService::may_status_be_stale(PeerId peer, const NativeViewer& viewer,
   };
   return request.is_recording || status_builder_.get_shorter_deadline(request) ||
          std::ranges::any_of(viewer.streams, was_site_down) || std::ranges::any_of(viewer.statuses, is_unreachable) ||
-         !is_near_rate(context_.transport.get_path_status(peer).capacity, viewer.last_hop_capacity);
+         ((!has_large_audience() || depends_on_capacity(viewer)) &&
+          !is_near_rate(context_.transport.get_path_status(peer).capacity, viewer.last_hop_capacity));
 }
 
 void ViewerService::poll_viewer(TimePoint now, PeerId peer, NativeViewer& viewer, ViewRequest& request) {
   if (!request.expected.empty() && now - viewer.request_time > kExpectedWeightLifetime) {
     request.expected.clear();  // The application may have stopped giving poses in mid-motion.
-    demand_.mark_weights_changed();
+    demand_.mark_view_changed(peer);
   }
   if (admission_.admit_streams(peer, viewer, request)) {
-    changed_viewers_.insert(peer);
-    demand_.mark_weights_changed();
+    mark_viewer_changed(peer);
   }
   std::set<StreamId> hidden_streams = viewer.unprovable_sites.update_hidden_streams(
       std::span(viewer.statuses).first(std::min(viewer.statuses.size(), request.ranking.size())),
       [this](SiteId site) { return site == context_.site ? 0us : context_.forest->get_clock_margin(site); });
-  if (hidden_streams != viewer.hidden_streams) demand_.mark_weights_changed();
+  if (hidden_streams != viewer.hidden_streams) demand_.mark_view_changed(peer);
   viewer.hidden_streams = std::move(hidden_streams);
   if (!viewer.is_told_cpu_full() && may_status_be_stale(peer, viewer, request)) changed_viewers_.insert(peer);
   const bool is_paused = context_.failure_detector.is_silent(now, peer, kViewerTimeout);
   if (std::exchange(viewer.is_paused, is_paused) == is_paused) return;
-  changed_viewers_.insert(peer);
-  demand_.mark_weights_changed();
+  mark_viewer_changed(peer);
 }
 
 TimePoint ViewerService::update_viewers(TimePoint now) {

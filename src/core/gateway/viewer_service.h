@@ -5,7 +5,7 @@
 // and reports each stream's state.
 //
 // In a large audience, a view change examines only that view: it is admitted against the budgets of the last poll. What
-// examines all viewers (the poll, the Forest's demand, a change of access) runs five times a second, and a turn updates
+// examines all viewers (the poll, a change of access) runs five times a second, and a turn updates
 // a limited number of statuses.
 #pragma once
 
@@ -56,6 +56,7 @@ class ViewerService {
   void receive_request(TimePoint now, PeerId peer, ViewRequest request);
   [[nodiscard]] bool has_large_audience() const { return viewers_.size() >= kLargeAudienceSize; }
   [[nodiscard]] bool has_viewer_with_shorter_deadline(const ViewRequest& request) const;
+  void mark_viewer_changed(PeerId peer);
   void poll_viewers(TimePoint now);
   void poll_viewer(TimePoint now, PeerId peer, NativeViewer& viewer, ViewRequest& request);
   [[nodiscard]] bool may_status_be_stale(PeerId peer, const NativeViewer& viewer, const ViewRequest& request) const;
