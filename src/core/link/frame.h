@@ -11,6 +11,8 @@
 
 namespace viewcast {
 
+class SegmentLayout;
+
 class Frame {
  public:
   // `storage` holds at least info.size bytes.
@@ -37,7 +39,18 @@ class Frame {
   void set_route(ByteVector route) { route_ = std::move(route); }
 
   // For the publisher and its gateway, before they send the frame.
-  void mark_private() { info_.is_private = true; }
+  void mark_private() {
+    info_.is_private = true;
+    cached_layout_ = {};
+  }
+
+  // The newest layout of the whole frame without a route. Most recipients have the same MTU, and share it.
+  struct CachedLayout {
+    std::shared_ptr<const SegmentLayout> layout;
+    size_t max_symbol_size = 0;
+    bool may_pad = false;
+  };
+  CachedLayout& get_cached_layout() { return cached_layout_; }
 
   // Stores the parts of `bytes` that are new, and returns their size. They must end at or before info.size.
   uint32_t write_bytes(TimePoint now, uint32_t offset, ByteSpan bytes) {
@@ -56,6 +69,7 @@ class Frame {
   TimePoint last_write_time_;
   std::shared_ptr<uint8_t> storage_;
   ByteVector route_;
+  CachedLayout cached_layout_;
   RangeSet ranges_;
   uint32_t received_size_ = 0;
 };

@@ -27,7 +27,9 @@ constexpr BitRate kMinPaddedCapacity = BitRate::from_mbps(100);
 void FrameSender::add_frame(TimePoint now, const FramePointer& frame, const SendOptions& options) {
   if (!path_.is_in_batch_queue()) remove_expired_transfers(now);
   if (retained_transfers_.size() == kMaxRetainedTransferCount) retained_transfers_.pop_front();
-  const auto& transfer = retained_transfers_.emplace_back(std::make_shared<Transfer>());
+  std::pmr::memory_resource* pool = &path_.get_context().transfer_pool;
+  const auto& transfer = retained_transfers_.emplace_back(std::allocate_shared<Transfer>(
+      std::pmr::polymorphic_allocator<>(pool), Transfer{.segments = std::pmr::vector<OutgoingSegment>(pool)}));
   transfer->sender = this;
   transfer->frame = frame;
   transfer->options = options;
@@ -73,13 +75,21 @@ void FrameSender::create_segments(Transfer& transfer) const {
       std::max<size_t>(1, divide_rounding_up(info.size, (max_symbol_size * kMaxSourceCount) - kMaxDescriptionSize));
   const bool may_pad = path_.is_batched() && path_.get_context().viewer_batching == ViewerBatching::kPadded &&
                        path_.get_estimate().capacity >= kMinPaddedCapacity;
+  Frame::CachedLayout& cached = transfer.frame->get_cached_layout();
+  const bool is_shareable = count == 1 && transfer.options.route.empty();
+  if (is_shareable && cached.max_symbol_size == max_symbol_size && cached.may_pad == may_pad) {
+    transfer.segments.emplace_back(cached.layout);
+    return;
+  }
   transfer.segments.reserve(count);
   for (size_t index = 0; index < count; ++index) {
     const auto begin = static_cast<uint32_t>(info.size * index / count);
     const auto end = static_cast<uint32_t>(info.size * (index + 1) / count);
-    SegmentLayout layout({info, begin, end - begin, transfer.options.route}, max_symbol_size);
-    if (may_pad && layout.get_symbol_size() >= max_symbol_size * 3 / 4) layout.pad_symbols(max_symbol_size);
-    transfer.segments.emplace_back(layout);
+    auto layout = std::make_shared<SegmentLayout>(SegmentDescription{info, begin, end - begin, transfer.options.route},
+                                                  max_symbol_size);
+    if (may_pad && layout->get_symbol_size() >= max_symbol_size * 3 / 4) layout->pad_symbols(max_symbol_size);
+    if (is_shareable) cached = {layout, max_symbol_size, may_pad};
+    transfer.segments.emplace_back(std::move(layout));
   }
 }
 
@@ -90,7 +100,7 @@ size_t FrameSender::send_symbols(TimePoint now, const TransferPointer& transfer,
     OutgoingSegment& segment = transfer->segments[segment_index];
     if (segment.get_pending_count() > 0 && segment.first_packet_number &&
         path_.get_next_packet_number() + SymbolSet().size() - *segment.first_packet_number > kMaxPacketDistance) {
-      segment = OutgoingSegment(segment.get_layout());  // A symbol header could not name it, so it starts anew.
+      segment.restart_segment();  // A symbol header could not name it, so it starts anew.
     }
     for (std::optional<uint32_t> index = 0;
          sent_bytes < allowance && (index = segment.find_available_symbol(*transfer->frame, *index));) {

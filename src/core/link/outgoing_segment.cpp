@@ -5,10 +5,10 @@
 
 namespace viewcast {
 
-OutgoingSegment::OutgoingSegment(const SegmentLayout& layout)
-    : layout_(layout),
-      pending_(~SymbolSet() >> (SymbolSet().size() - layout.get_source_count())),
-      symbol_count_(layout.get_source_count()),
+OutgoingSegment::OutgoingSegment(std::shared_ptr<const SegmentLayout> layout)
+    : layout_(std::move(layout)),
+      pending_(~SymbolSet() >> (SymbolSet().size() - layout_->get_source_count())),
+      symbol_count_(layout_->get_source_count()),
       pending_count_(symbol_count_),
       unsent_source_count_(symbol_count_) {}
 
@@ -17,7 +17,7 @@ std::optional<uint32_t> OutgoingSegment::find_available_symbol(const Frame& fram
   for (uint32_t index = std::max(first_index, first_pending_index_); index < symbol_count_; ++index) {
     if (!pending_[index]) continue;
     if (frame.is_complete() || is_repair(index)) return index;
-    const auto [begin, end] = layout_.get_frame_range(index);
+    const auto [begin, end] = layout_->get_frame_range(index);
     if (end > frame.get_received_end()) break;
     if (frame.has_range(begin, end)) return index;
   }
@@ -30,27 +30,27 @@ ByteSpan OutgoingSegment::take_symbol(const Frame& frame, uint32_t index, ByteVe
   pending_[index] = false;
   --pending_count_;
   while (first_pending_index_ < symbol_count_ && !pending_[first_pending_index_]) ++first_pending_index_;
-  if (index < layout_.get_source_count()) return layout_.read_symbol(frame, index, buffer);
-  const size_t size = layout_.get_symbol_size();
-  return ByteSpan(parity_).subspan((index - layout_.get_source_count()) * size, size);
+  if (index < layout_->get_source_count()) return layout_->read_symbol(frame, index, buffer);
+  const size_t size = layout_->get_symbol_size();
+  return ByteSpan(parity_).subspan((index - layout_->get_source_count()) * size, size);
 }
 
 void OutgoingSegment::add_parity(const Frame& frame, uint32_t parity_count) {
   if (parity_count == 0) return;
   std::array<const uint8_t*, kMaxSourceCount> sources;
   std::array<ByteVector, 2> edge_buffers;
-  for (uint32_t index = 0; index < layout_.get_source_count(); ++index) {
-    sources[index] = layout_.read_symbol(frame, index, edge_buffers[index == 0 ? 0 : 1]).data();
+  for (uint32_t index = 0; index < layout_->get_source_count(); ++index) {
+    sources[index] = layout_->read_symbol(frame, index, edge_buffers[index == 0 ? 0 : 1]).data();
   }
   parity_ =
-      encode_parity(std::span(sources).first(layout_.get_source_count()), layout_.get_symbol_size(), parity_count);
+      encode_parity(std::span(sources).first(layout_->get_source_count()), layout_->get_symbol_size(), parity_count);
   for (uint32_t row = 0; row < parity_count; ++row) add_pending_symbol(symbol_count_++);
 }
 
 void OutgoingSegment::record_loss(uint32_t index) {
   if (!was_sent_[index] || pending_[index] || lost_sources_[index]) return;  // From before the segment started anew.
   ++deficit_;
-  if (index < layout_.get_source_count()) lost_sources_[index] = true;
+  if (index < layout_->get_source_count()) lost_sources_[index] = true;
 }
 
 void OutgoingSegment::queue_retransmission() {

@@ -10,13 +10,17 @@ namespace viewcast {
 
 class OutgoingSegment {
  public:
-  explicit OutgoingSegment(const SegmentLayout& layout);
+  explicit OutgoingSegment(std::shared_ptr<const SegmentLayout> layout);
+  // Forgets what has been sent.
+  void restart_segment() { *this = OutgoingSegment(layout_); }
 
-  [[nodiscard]] const SegmentLayout& get_layout() const { return layout_; }
+  [[nodiscard]] const SegmentLayout& get_layout() const { return *layout_; }
   // The lowest pending symbol from `first_index` on whose bytes are there.
   [[nodiscard]] std::optional<uint32_t> find_available_symbol(const Frame& frame, uint32_t first_index) const;
   // Whether symbol `index` is parity or has been sent before.
-  [[nodiscard]] bool is_repair(uint32_t index) const { return index >= layout_.get_source_count() || was_sent_[index]; }
+  [[nodiscard]] bool is_repair(uint32_t index) const {
+    return index >= layout_->get_source_count() || was_sent_[index];
+  }
   // Returns the bytes of pending symbol `index`, which may be in `buffer`, and counts it as sent.
   ByteSpan take_symbol(const Frame& frame, uint32_t index, ByteVector& buffer);
   // Requires that every source symbol has been sent.
@@ -35,7 +39,7 @@ class OutgoingSegment {
  private:
   void add_pending_symbol(uint32_t index);
 
-  SegmentLayout layout_;
+  std::shared_ptr<const SegmentLayout> layout_;
   SymbolSet pending_;
   SymbolSet was_sent_;
   SymbolSet lost_sources_;

@@ -2,6 +2,7 @@
 // through it, so the capacity controller and the statistics see all of them.
 #pragma once
 
+#include <memory_resource>
 #include <set>
 
 #include "core/capacity/capacity_controller.h"
@@ -34,6 +35,8 @@ struct LinkContext {
   DeltaCodec delta_codec;
   bool is_delta_coding = true;
   ViewerBatching viewer_batching = ViewerBatching::kOff;
+  // A large audience allocates 100,000 transfers a second, and frees them once they have left the CPU cache.
+  std::pmr::unsynchronized_pool_resource transfer_pool;
   BatchQueue inside_batches;
   BatchQueue uplink_batches;  // Of the viewers outside the studio.
 };

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory_resource>
+
 #include "core/link/outgoing_segment.h"
 #include "core/link/transport_options.h"
 
@@ -39,8 +41,8 @@ struct Transfer {
   bool is_sent = false;  // Every source symbol has left once.
   // The frame's received size when the transfer last ran out of bytes to forward.
   std::optional<uint32_t> starved_size;
-  std::vector<OutgoingSegment> segments;  // Empty until the first symbol leaves.
-  size_t pending_bytes = 0;               // Of the pending symbols, on the wire.
+  std::pmr::vector<OutgoingSegment> segments;  // Empty until the first symbol leaves.
+  size_t pending_bytes = 0;                    // Of the pending symbols, on the wire.
 
   // Layer 0 of a stream that has upper layers. Beyond the outside viewers' share, it has no precedence.
   [[nodiscard]] bool is_base_layer() const {
