@@ -80,7 +80,7 @@ async function runBenchmark(inputPath = "", outputPath = "", durationText = "360
   dropCache();
   const startMs = performance.now();
   await page.locator("#file").setInputFiles(outputPath);
-  await page.locator("#scene[aria-label$='at 0.00 s']").waitFor();
+  await page.locator("#scene[aria-label^='Stages in view']").waitFor();
   console.log(`first picture after ${(performance.now() - startMs).toFixed(0)} ms`);
   const timesMs = [];
   for (let index = 0; index < SEEK_COUNT; ++index) {

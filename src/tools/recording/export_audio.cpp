@@ -80,7 +80,10 @@ bool write_audio(ExportSource& source, const std::filesystem::path& mix_path,
     write_log_line("viewcast: {} messages of {} are not valid Opus packets", track.invalid_count, name);
     is_valid = false;
   }
-  if (sample_count == 0) write_log_line("viewcast: the selected times have no audio");
+  if (sample_count == 0) {
+    write_log_line("viewcast: the selected times have no audio");
+    std::filesystem::remove(mix_path);
+  }
   return sample_count > 0 && is_valid;
 }
 

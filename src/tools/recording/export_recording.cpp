@@ -144,6 +144,10 @@ bool export_recording(const ExportOptions& options) {
   const fs::path& output = options.output_path;
   const bool is_video = matches_pattern("*.mp4", output);
   const bool is_audio = matches_pattern("*.wav", output);
+  for (const char* pattern : {"*.mov", "*.mkv", "*.webm", "*.avi", "*.mp3", "*.m4a", "*.flac", "*.ogg"}) {
+    if (matches_pattern(pattern, output) && !is_directory(output))
+      throw InputError(fmt::format("{}: expected NAME.mp4, NAME.wav or a directory", output.string()));
+  }
   if (!is_video && (options.view || !options.stage_name.empty()))
     throw InputError(fmt::format("--view and --stage need an output that ends with .mp4, not {}", output.string()));
   if (is_video || is_audio) {

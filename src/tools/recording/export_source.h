@@ -54,7 +54,8 @@ class DecodeFailures {
 
 bool is_audio_track(const TrackDeclaration& track);
 // Writes the sum of the audio tracks to mix_path and, unless track_directory is empty, each track to SITE+NAME.wav in
-// it. All have the length of the selection. Returns false if that has nothing, or a message is not valid audio.
+// it. All have the length of the selection. Returns false if a message is not valid audio, or if the selection is
+// empty, which leaves no mix_path.
 bool write_audio(ExportSource& source, const std::filesystem::path& mix_path,
                  const std::filesystem::path& track_directory);
 // Renders the selection, and has ffmpeg encode it with the audio. Returns false as export_recording does.

@@ -95,6 +95,7 @@ class PictureSequence {
     return failures_.check_streams() && has_selected_frame_;
   }
 
+  [[nodiscard]] bool has_selected_frame() const { return has_selected_frame_; }
   [[nodiscard]] int64_t get_picture_count() const { return picture_count_; }
 
  private:
@@ -165,6 +166,7 @@ bool write_video(ExportSource& source, const std::filesystem::path& path) {
   if (source.has_audio()) {
     audio.path = fmt::format("{}.{}.wav", path.string(), getpid());
     is_valid = write_audio(source, audio.path, {});
+    if (!exists(audio.path)) return false;
   }
   const auto [width, height] = source.get_options().picture_size;
   const Duration period = summary.tick_period > 0us ? std::max(summary.tick_period, kMinPeriod) : kDefaultPeriod;
@@ -176,6 +178,7 @@ bool write_video(ExportSource& source, const std::filesystem::path& path) {
   });
   is_valid &= sequence.finish_sequence(source.get_options().duration_seconds);
   encoder.finish_file();
+  if (!sequence.has_selected_frame()) return false;
   unfinished_video.path.clear();
   write_log_line("wrote {} pictures {} sound to {}", sequence.get_picture_count(),
                  audio.path.empty() ? "without" : "with", path.string());

@@ -64,8 +64,7 @@ class RecorderMonitor {
 
   static std::string describe_site(const Site& site) {
     if (site.has_answered) return describe_status(site.status.value());
-    if (site.track_state == VIEWCAST_TRACK_OFF_AIR)
-      return "off the air, so its recorder follows cues but cannot answer";
+    if (site.track_state == VIEWCAST_TRACK_OFF_AIR) return "off the air, so its recorder cannot answer";
     if (!site.status) return "no recorder answers";
     return fmt::format("has not confirmed the cue, which does not leave a site that is off the air; it is {}",
                        describe_status(*site.status));

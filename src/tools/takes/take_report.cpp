@@ -120,6 +120,7 @@ TakeReport make_take_report(std::span<const PartReport> parts, TimePoint first_i
     take.take_name = report.take_name;
     take.end_time = std::max(take.end_time, report.stop_time.value_or(report.join_time));
     Part& part = site_parts[make_site_id(report.site_name)][report.part_number];
+    if (report.is_off_air) take.notes.push_back(fmt::format("{}'s off-air material is included", report.site_name));
     (report.is_off_air ? part.off_air : part.on_air) = &report;
     for (const std::string& name : report.site_names) expected_sites[name] = make_site_id(name);
   }

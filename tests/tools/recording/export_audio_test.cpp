@@ -88,5 +88,15 @@ TEST_F(ExportAudioTest, ASelectionHasTheMusicThatWasSentBeforeIt) {
   EXPECT_EQ(read_samples(options.output_path), samples);
 }
 
+TEST_F(ExportAudioTest, AnEmptySelectionOrAnotherFormatLeavesNoFile) {
+  options.output_path = directory.get_path() / "part.wav";
+  options.start_seconds = 60;
+  EXPECT_FALSE(export_recording(options));
+  EXPECT_FALSE(exists(options.output_path));
+  options.output_path = directory.get_path() / "part.mp3";
+  EXPECT_THROW(export_recording(options), InputError);
+  EXPECT_FALSE(exists(options.output_path));
+}
+
 }  // namespace
 }  // namespace viewcast::recording

@@ -11,7 +11,7 @@ import { SurfaceLayer } from "../viewer/surface_layer.js";
 import { Playback } from "./playback.js";
 import { rankStreams } from "./stream_ranking.js";
 import type { TakeSummary } from "./take_file.js";
-import { TakePanel } from "./take_panel.js";
+import { clearPanel, TakePanel } from "./take_panel.js";
 import { TakeReader } from "./take_reader.js";
 import { TakeSound } from "./take_sound.js";
 import type { TakePicture } from "./take_worker.js";
@@ -68,6 +68,7 @@ class TakePage {
       this.#closeTake(); // Another file may have opened meanwhile.
       const sound = new TakeSound(reader, summary.audioFormats);
       const playback = new Playback(sound, summary.durationSeconds);
+      playback.seek(summary.joinSeconds);
       const panel = new TakePanel(file.name, summary, playback, sound);
       this.#take = { reader, summary, sound, playback, panel, requestKey: "", isRequestPending: false };
       if (summary.report?.isComplete === false) showDetails(true);
@@ -82,8 +83,8 @@ class TakePage {
     this.#take?.reader.close();
     void this.#take?.sound.context.close();
     this.#take = this.#imageTimeSeconds = undefined;
-    document.body.onkeydown = null;
-    (getElement("transport") as HTMLFieldSetElement).disabled = true;
+    clearPanel();
+    this.#picture.renderer.domElement.ariaLabel = "No take is open";
     this.#showPicture({ images: new Map() });
   }
 

@@ -13,6 +13,8 @@ export interface TakeGap {
 
 export interface TakeSummary {
   durationSeconds: number;
+  /** When every stream has begun that does so within MAX_JOIN_SECONDS. The studios start one after another. */
+  joinSeconds: number;
   periodSeconds: number;
   streams: string[];
   /** By track. */
@@ -53,6 +55,8 @@ const ITEM_HEADER_SIZE = 17;
 const MAX_READ_SIZE = 65 << 20;
 const MAX_CACHED_SEGMENT_COUNT = 6;
 const DEFAULT_PERIOD_US = 33_333;
+const MAX_JOIN_SECONDS = 3;
+const REMEDY = `"viewcast take merge FILE --output NEW.mcap" writes a copy that opens.`;
 const MAGIC = "\x89MCAP0\r\n";
 
 async function openReader(file: File): Promise<McapIndexedReader> {
@@ -62,13 +66,12 @@ async function openReader(file: File): Promise<McapIndexedReader> {
   };
   if (String.fromCharCode(...(await read(0n, BigInt(MAGIC.length)))) !== MAGIC)
     throw new Error("It is not a recording: it does not start with the MCAP magic number.");
-  const remedy = `"viewcast take merge FILE --output NEW.mcap" writes a copy that opens.`;
   const readable = { size: () => Promise.resolve(BigInt(file.size)), read };
   const reader = await McapIndexedReader.Initialize({ readable }).catch((error: unknown) => {
     console.warn(getErrorMessage(error));
-    throw new Error(`It is unfinished or damaged, and has no index. ${remedy}`);
+    throw new Error(`It is unfinished or damaged, and has no index. ${REMEDY}`);
   });
-  if (reader.chunkIndexes.some(({ compression }) => compression !== "")) throw new Error(`It is compressed. ${remedy}`);
+  if (reader.chunkIndexes.some(({ compression }) => compression !== "")) throw new Error(`It is compressed. ${REMEDY}`);
   return reader;
 }
 
@@ -111,7 +114,11 @@ export class TakeFile {
   /** Rejects with a message for the user. */
   static async open(file: File): Promise<{ take: TakeFile; summary: TakeSummary }> {
     const take = new TakeFile(await openReader(file));
-    return { take, summary: await take.#summarize() };
+    if (take.#channels.length === 0) throw new Error("It has no frames and no messages.");
+    const summary = await take.#summarize().catch((error: unknown) => {
+      throw new Error(`It is damaged: ${getErrorMessage(error)}. ${REMEDY}`);
+    });
+    return { take, summary };
   }
 
   /** The frames and audio messages from `index` to `index + 1` seconds, in order. Rejects for a damaged chunk. */
@@ -165,7 +172,17 @@ export class TakeFile {
   async #readEdgeTime(reverse: boolean): Promise<bigint> {
     const topics = this.#channels.map(({ topic }) => topic);
     for await (const { logTime } of this.reader.readMessages({ topics, reverse })) return logTime;
-    throw new Error("It has no frames and no messages.");
+    throw new Error("its index lists no message");
+  }
+
+  async #findJoinTime(streams: string[]): Promise<number> {
+    const absentStreams = new Set(streams);
+    let joinSeconds = 0;
+    for (let index = 0; index < MAX_JOIN_SECONDS && absentStreams.size > 0; ++index) {
+      for (const { source, timeSeconds } of await this.readSegment(index).catch(() => []))
+        if (absentStreams.delete(source)) joinSeconds = timeSeconds;
+    }
+    return joinSeconds;
   }
 
   async #summarize(): Promise<TakeSummary> {
@@ -184,6 +201,7 @@ export class TakeFile {
     const toSeconds = (timeUs: number) => this.#toSeconds(BigInt(timeUs) * 1000n);
     return {
       durationSeconds: this.#toSeconds(await this.#readEdgeTime(true)),
+      joinSeconds: await this.#findJoinTime(streams),
       periodSeconds: (Number(frameChannels[0]?.metadata.get("tick_period_us")) || DEFAULT_PERIOD_US) / 1e6,
       streams,
       audioFormats: new Map(

@@ -26,6 +26,13 @@ function describeVerdict({ report }: TakeSummary): string {
   return report.gaps.length > 0 ? "This take is complete, apart from what was off the air:" : "This take is complete.";
 }
 
+export function clearPanel(): void {
+  document.body.onkeydown = null;
+  (getElement("transport") as HTMLFieldSetElement).disabled = true;
+  for (const id of ["take-name", "verdict", "gaps", "notes", "export-command", "marks", "time", "tracks"])
+    getElement(id).replaceChildren();
+}
+
 export class TakePanel {
   readonly #loopMark = createElement("span", { class: "good" });
 
