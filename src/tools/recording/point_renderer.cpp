@@ -41,7 +41,9 @@ PointRenderer::PointRenderer(const std::array<double, 3>& position, const std::a
 // Of lines that are one metre apart on the plane y = 0, and about one pixel wide.
 float PointRenderer::get_grid_coverage(int x, int y) const {
   const auto find_floor_point = [this](int column, int row) {
-    const Eigen::Vector3f ray = rotation_ * Eigen::Vector3f(column - (width_ / 2), (height_ / 2) - row, -focal_length_);
+    const Eigen::Vector3f ray =
+        rotation_ * Eigen::Vector3f(static_cast<float>((2 * column) - width_) / 2,
+                                    static_cast<float>(height_ - (2 * row)) / 2, -focal_length_);
     const float distance = -position_.y() / ray.y();
     return Eigen::Array3f(position_ + ray * (distance > 0 ? distance : NAN));
   };
@@ -79,8 +81,8 @@ void PointRenderer::project_cloud(const CameraCloud& cloud, std::vector<Splat>& 
 // Passes the index of each pixel whose centre the splat covers, and a weight that falls toward its edges.
 void PointRenderer::visit_pixels(const Splat& splat, const auto& visit_pixel) const {
   const auto get_range = [&splat](float center, int size) {
-    return std::pair(std::max(static_cast<int>(center - splat.radius + 0.5F), 0),
-                     std::min(static_cast<int>(center + splat.radius + 0.5F), size));
+    return std::pair(std::max(static_cast<int>(std::lrint(center - splat.radius)), 0),
+                     std::min(static_cast<int>(std::lrint(center + splat.radius)), size));
   };
   const auto get_weight = [&splat](int pixel, float center) {
     return 1.05F - (std::abs(static_cast<float>(pixel) + 0.5F - center) / splat.radius);
