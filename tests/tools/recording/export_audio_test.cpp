@@ -88,6 +88,15 @@ TEST_F(ExportAudioTest, ASelectionHasTheMusicThatWasSentBeforeIt) {
   EXPECT_EQ(read_samples(options.output_path), samples);
 }
 
+TEST_F(ExportAudioTest, ADamagedFirstChunkHidesNoTrack) {
+  std::string content = read_file(options.file, 1 << 24);
+  content[1000] ^= 1;
+  std::ofstream(options.file) << content;
+  options.duration_seconds = 2;
+  EXPECT_FALSE(export_recording(options));
+  EXPECT_EQ(describe_loudness(read_samples(options.output_path / "nyc+voice.wav")), "..##");
+}
+
 TEST_F(ExportAudioTest, AnEmptySelectionOrAnotherFormatLeavesNoFile) {
   options.output_path = directory.get_path() / "part.wav";
   options.start_seconds = 60;
