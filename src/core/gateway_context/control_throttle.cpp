@@ -7,7 +7,6 @@ namespace {
 
 constexpr double kSaturatedLoad = 0.95;
 constexpr int kSaturatedSampleCount = 2;  // A pause of the process shows in one.
-constexpr double kMaxQueueShare = 0.25;
 // On cores without idle time, a lightly loaded loop also leaves its time to the others.
 constexpr double kMaxContendedQueueShare = 0.1;
 constexpr double kMaxContendedIdleShare = 0.05;

@@ -16,6 +16,8 @@ class ControlThrottle {
  public:
   // With fewer, control work is a small part of the load.
   static constexpr size_t kMinSiteCount = 8;
+  // A loop that waits longer for a core is throttled.
+  static constexpr double kMaxQueueShare = 0.25;
 
   // Gateways with different seeds end their throttles at different times, so that shared cores fill up gradually.
   explicit ControlThrottle(uint32_t seed = 0);

@@ -36,6 +36,7 @@ namespace {
 constexpr Duration kMaintenanceInterval = SiteMeter::kSampleInterval;
 // A gateway that starts without the address of its sibling may claim the site although the sibling is active.
 constexpr Duration kFirstLookupTimeout = 2s;
+constexpr Duration kLateTurnInterval = 30ms;
 
 Credential load_credential(const GatewayFile& file, const std::filesystem::path& path) {
   Credential credential = Credential::load_file(file.credential_file);
@@ -114,8 +115,7 @@ class HostedGateway final : public Endpoint {
 
   TimePoint advance(TimePoint now) override {
     if (maintenance_timer_.poll_expiry(now)) run_maintenance(now);
-    if (now >= load_meter_.get_measurement_time() + Gateway::kLoadInterval)
-      gateway_.record_cpu_load(load_meter_.measure_load(now, host_.get_idle_time(), host_.get_core_idle_share()));
+    report_load(now);
     const TimePoint air_file_time = air_file_.advance(now);
     const TimePoint next_time = std::min(gateway_.advance(now), air_file_time);
     if (web_service_ != nullptr) web_service_->advance(now);
@@ -144,6 +144,20 @@ class HostedGateway final : public Endpoint {
   AirEndpoint& get_air_endpoint() { return air_endpoint_; }
 
  private:
+  // A sudden wait for a core is reported at once, since a backlog grows until the gateway throttles its work.
+  void report_load(TimePoint now) {
+    const bool is_turn_late = now > std::exchange(turn_time_, now) + kLateTurnInterval;
+    const bool is_due = now >= load_meter_.get_measurement_time() + Gateway::kLoadInterval;
+    if (!is_due && (!is_turn_late || was_core_contended_)) return;
+    LoadMeter meter = load_meter_;
+    const CpuLoad load = meter.measure_load(now, host_.get_idle_time(), host_.get_core_idle_share());
+    const bool is_core_contended = load.queue_share > ControlThrottle::kMaxQueueShare;
+    if (!is_due && !is_core_contended) return;
+    was_core_contended_ = is_core_contended;
+    load_meter_ = meter;
+    gateway_.record_cpu_load(load);
+  }
+
   void run_maintenance(TimePoint now) {
     if (!is_stop_requested_ && follower_.poll_changes(now)) gateway_.update_config(now, follower_.get_config());
     for (const std::string& line : follower_.take_log_lines()) write_log(now, line);
@@ -167,6 +181,8 @@ class HostedGateway final : public Endpoint {
 
   UdpHost& host_;
   LoadMeter load_meter_{read_process_clock()};
+  TimePoint turn_time_ = kDistantPast;
+  bool was_core_contended_ = false;  // In the last report.
   ConfigFollower& follower_;
   const SecurityProvider& security_;
   Gateway gateway_;
