@@ -64,6 +64,7 @@ void ChildForwarder::forward_new_layer(TimePoint now, const FramePointer& frame)
 }
 
 void ChildForwarder::start_edge(TimePoint now, TrackId track, const ChildEdge& edge, Duration max_cached_age) {
+  standby_copies_.start_edge(now, track, edge);
   if (!edge.is_continuation) context_.transport.await_keyframe(now, neighbors_.get_link_peer(edge.child), track);
   for (const FramePointer& frame : context_.transport.get_cached_frames(track)) {
     if (now - frame->get_info().capture_time < max_cached_age) send_frame(now, frame, edge);
@@ -111,16 +112,19 @@ void ChildForwarder::send_frame(TimePoint now, const FramePointer& frame, const 
   const TrackId track = frame->get_info().track;
   const auto upper_layers = context_.forest->get_layers(track.get_stream()) | std::views::drop(track.layer + 1);
   const TimePoint capture_time = frame->get_info().capture_time;
-  context_.transport.send_frame(
-      now, peer, frame,
-      {.priority = edge.priority,
-       .arrival_deadline = capture_time + edge.deadline_delay,
-       .arrival_target = capture_time + edge.target_delay,
-       .is_speculative = edge.is_speculative,
-       .descriptor = context_.get_descriptor(frame->get_info().track),
-       .preferred_lead = std::max(edge.target_delay - edge.preferred_delay, Duration()),
-       .has_inter_coded_upper_layer = std::ranges::any_of(upper_layers, &TrackDescriptor::is_inter_coded),
-       .route = edge.route});
+  const SendOptions options{
+      .priority = edge.priority,
+      .arrival_deadline = capture_time + edge.deadline_delay,
+      .arrival_target = capture_time + edge.target_delay,
+      .is_speculative = edge.is_speculative,
+      .descriptor = context_.get_descriptor(frame->get_info().track),
+      .preferred_lead = std::max(edge.target_delay - edge.preferred_delay, Duration()),
+      .has_inter_coded_upper_layer = std::ranges::any_of(upper_layers, &TrackDescriptor::is_inter_coded),
+      .route = edge.route};
+  context_.transport.send_frame(now, peer, frame, options);
+  const PeerId standby = standby_copies_.take_recipient(now, *frame, edge.child);
+  if (standby != PeerId::kNone && context_.access->may_send(standby, frame->get_info()))
+    context_.transport.send_frame(now, standby, frame, options);
 }
 
 // A parent resends only what the predecessor missed; a camera resends its whole cache.

@@ -9,6 +9,7 @@
 #include <map>
 
 #include "core/forwarding/resumption_edges.h"
+#include "core/forwarding/standby_copies.h"
 #include "core/gateway_context/gateway_context.h"
 #include "core/gateway_context/neighbor_table.h"
 
@@ -53,6 +54,7 @@ class ChildForwarder {
   std::deque<RoutedFrame> routed_frames_;  // Those of the last deadline, for resend_frames.
   std::map<StreamId, NewLayerEndTimes> new_layer_end_times_;
   ResumptionEdges resumption_edges_;
+  StandbyCopies standby_copies_{context_, neighbors_};
   TimePoint forwarding_start_time_ = kDistantPast;
   bool are_chains_broken_ = false;  // Until the first frame, by when the Forest has its edges.
 };
