@@ -24,7 +24,7 @@ class DataLineLimit {
 
   void update_limit(TimePoint now, BitRate first_copy_rate, BitRate capacity) {
     share_ = capacity * kDataLineShare;
-    if (share_ <= limit_ || !get_limit() || now >= rise_start_time_ + kMinRiseDuration) {
+    if (share_ <= limit_ || overload_rate_ <= BitRate() || now >= rise_start_time_ + kMinRiseDuration) {
       limit_ = share_;
       rise_start_time_ = now;
     }
@@ -39,11 +39,12 @@ class DataLineLimit {
     } else if (!get_limit()) {
       overload_duration_ = std::max(overload_duration_ - interval, 0us);
     }
-    if (overload_rate_ * kMinDataCopyCount <= share_) overload_rate_ = {};
+    // An estimate that falls again within kMinRiseDuration restores the limit at once.
+    if (overload_rate_ * kMinDataCopyCount <= limit_) overload_rate_ = {};
   }
 
   [[nodiscard]] std::optional<BitRate> get_limit() const {
-    return overload_rate_ > BitRate() ? std::optional(limit_) : std::nullopt;
+    return overload_rate_ * kMinDataCopyCount > share_ ? std::optional(limit_) : std::nullopt;
   }
 
  private:
