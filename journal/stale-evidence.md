@@ -18,16 +18,23 @@ stated a figure that no running process could have renewed or refuted. Each has 
 
 The earlier guess for 63001139, a policer that is tested too rarely, was wrong. A trace of the probes showed one every second.
 
-Fresh seeds, and other seeds for a stored schedule, then showed three more:
+Fresh seeds, and other seeds for a stored schedule, then showed these:
 
 | Schedule | Cause | Change |
 | --- | --- | --- |
 | 67000238 | A viewer of whole frames observed lateness only in the last layer. A late middle layer left it with `no_frames` | Every required layer counts |
 | `thin_relay_answers_no_request`, 1 of 8 seeds | A route that missed the deadline only by the clock margin was `path_too_long`, with a relay's queue in its figure | It is `clock_error` |
 | The same, 2 of 12 seeds | The only relay's heartbeats were late on its full uplink, and every source behind it was `site_down` | A relay's route counts for 1.45 s after its last packet |
+| 68000361 | The delay of a route of three hops had the errors of three pairs of coarse clocks, and only one was subtracted | The coarsest known error is subtracted for each hop |
+| The same, after that change | A full uplink stood while the route was lost, so nothing compared the route with a viewer's own deadline | A capacity cause needs a route from the source |
+| 68000529 | A new viewer got the `path_too_long` of another viewer's deadline after the wait of 100 ms | The gateway tests the stated delay against each viewer's deadline. The wait is deleted |
 
 ## What remains
 
 In 66005608 the status is true. A partition ends 6 ms before the source pauses, and a relay delivers the last frame, so the
 stream is `granted`. The checker samples the paths every 10 ms, misses those 6 ms, and concludes that no path has existed for
 2 s. The schedule is in `tests/known_issues/schedules`.
+
+A site knows the clock error only of the sites that it has a session with. If only a more distant relay has a coarse clock, a
+stated delay can still be too high. Carrying the sum of the hops' errors in each route would be exact. We built that and
+removed it: it cost 8 frames in `AsymmetryThatEndsGraduallyBreaksNoPromise`, for a reason that we did not trace.

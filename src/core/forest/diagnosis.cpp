@@ -105,11 +105,12 @@ TrackStatus describe_excess_delay(const SiteState& site, const TreeNode& node, D
   if (const Duration margin = site.get_clock_margin(node.track.site);
       margin > kAsymmetryMargin && min_delay - uncertainty <= limit + margin)
     return {StreamState::kUnreachable, RefusalDetail::make_clock_error(node.track.site, uncertainty)};
-  return {StreamState::kUnreachable,
-          explain_excess_delay(
-              node.track.site, site.config.site,
-              {.publish_delay = publish_delay, .route_delay = min_delay - publish_delay, .uncertainty = uncertainty},
-              limit)};
+  return {StreamState::kUnreachable, explain_excess_delay(node.track.site, site.config.site,
+                                                          {.publish_delay = publish_delay,
+                                                           .route_delay = min_delay - publish_delay,
+                                                           .uncertainty = uncertainty,
+                                                           .route_error = get_route_delay_error(site, node.track.site)},
+                                                          limit)};
 }
 
 // The refusal if frames that `parent` has at parent_position would be late only for their transfer time on its hop.
@@ -186,9 +187,11 @@ std::optional<TrackStatus> find_tight_clock_margin(const SiteState& site, const 
 
 RefusalDetail explain_excess_delay(SiteId source, SiteId receiver, const MeasuredDelay& delay, Duration limit) {
   const Duration uncertainty = delay.uncertainty > kAsymmetryMargin ? delay.uncertainty : 0us;
-  const Duration path_delay = std::max(delay.route_delay - uncertainty, 0us);
+  const Duration path_delay = std::max(delay.route_delay - std::max(uncertainty, delay.route_error), 0us);
   if (uncertainty > 0us && delay.publish_delay + path_delay <= std::max(limit, uncertainty))
     return RefusalDetail::make_clock_error(source, uncertainty);
+  if (delay.route_error > 0us && delay.publish_delay + path_delay <= limit)
+    return RefusalDetail::make_no_frames(source, receiver, 0s);
   return RefusalDetail::make_excess_delay(source, receiver, delay.publish_delay, path_delay, limit);
 }
 

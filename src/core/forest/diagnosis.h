@@ -8,7 +8,8 @@ namespace viewcast {
 struct MeasuredDelay {
   Duration publish_delay;
   Duration route_delay;
-  Duration uncertainty;  // Of route_delay.
+  Duration uncertainty;  // Of the source's clock.
+  Duration route_error;  // As in routes.h. It can exceed `uncertainty`, since the relays' clocks count too.
 };
 
 // Why `delay` exceeds `limit`. Coarse time references make route_delay uncertain, and only the

@@ -410,6 +410,10 @@ SiteId Forest::get_route_relay(SiteId source) const {
   return entry != routes.end() && entry->second.route.hop_count == 2 ? entry->second.last_hop : SiteId::kNone;
 }
 
+Duration Forest::get_route_delay_error(SiteId source) const {
+  return viewcast::get_route_delay_error(implementation_->site_, source);
+}
+
 Duration Forest::get_route_delay_increase(SiteId source) const {
   return viewcast::get_route_delay_increase(implementation_->site_, source);
 }
@@ -428,7 +432,8 @@ void Forest::append_published_streams(SiteId site, std::vector<StreamId>& stream
 
 bool Forest::has_recent_source_frames(StreamId stream) const {
   const StreamDescription* description = implementation_->site_.catalog.find_stream(stream);
-  return description != nullptr && description->has_recent_frames;
+  return description != nullptr && description->has_recent_frames &&
+         get_min_delay(implementation_->site_, stream.site, {}).has_value();
 }
 
 const TrackDescriptor* Forest::find_descriptor(TrackId track) const {

@@ -72,13 +72,15 @@ class Forest {
   [[nodiscard]] SiteId get_route_relay(SiteId source) const;
   // The part of get_route_delay that is too recent to exclude a standing queue.
   [[nodiscard]] Duration get_route_delay_increase(SiteId source) const;
+  // By how much the coarse clocks of the route's sites may have raised get_route_delay.
+  [[nodiscard]] Duration get_route_delay_error(SiteId source) const;
   // The source's descriptors, from layer 0; also while the stream is refused. Empty until the source has described it.
   // Both results are valid until the next call of a function that is not const.
   [[nodiscard]] std::span<const TrackDescriptor> get_layers(StreamId stream) const;
-  // Appends the streams of `site` for which has_recent_source_frames holds.
+  // Appends the streams whose frames the gateway of `site` receives, according to its catalog.
   void append_published_streams(SiteId site, std::vector<StreamId>& streams) const;
   [[nodiscard]] const TrackDescriptor* find_descriptor(TrackId track) const;
-  // Whether the source's catalog states that its gateway receives the camera's frames.
+  // Whether the source has a route to this site, and its catalog states that its gateway receives the camera's frames.
   [[nodiscard]] bool has_recent_source_frames(StreamId stream) const;
   // SiteId::kNone without a parent.
   [[nodiscard]] SiteId get_parent(TrackId track) const;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/wire/time_reference.h"
+
 namespace viewcast {
 namespace {
 
@@ -204,6 +206,16 @@ std::optional<Duration> get_min_delay(const SiteState& site, SiteId source, cons
   const auto entry = site.routes.find(source);
   if (entry == site.routes.end()) return std::nullopt;
   return descriptor.publish_delay + entry->second.route.delay;
+}
+
+Duration get_route_delay_error(const SiteState& site, SiteId source) {
+  const auto entry = site.routes.find(source);
+  if (entry == site.routes.end()) return 0us;
+  const Route& route = entry->second.route;
+  const Duration hop_error =
+      std::max({site.get_delay_uncertainty(source), site.get_delay_uncertainty(route.first_relay.value_or(source)),
+                site.get_delay_uncertainty(entry->second.last_hop)});
+  return hop_error > kAsymmetryMargin ? hop_error * route.hop_count : 0us;
 }
 
 Duration get_route_delay_increase(const SiteState& site, SiteId source) {

@@ -28,6 +28,9 @@ SiteId find_last_hop(const SiteState& site, SiteId source);
 std::optional<Duration> get_min_delay(const SiteState& site, SiteId source, const TrackDescriptor& descriptor);
 // By how much the delay of the route from `source` exceeds its least value of the last 2 s.
 Duration get_route_delay_increase(const SiteState& site, SiteId source);
+// By how much the delay of the route from `source` may be too high, or 0 if its sites' clocks are fine. Each hop is
+// measured between two clocks, and is taken to be as uncertain as the coarsest that this site knows of.
+Duration get_route_delay_error(const SiteState& site, SiteId source);
 
 // Whether a neighbour that should be sending fast heartbeats is not heard.
 bool is_silent(const Neighbor& neighbor, TimePoint now);

@@ -34,7 +34,9 @@ std::optional<TrackStatus> find_excess_delay(SiteId source, const SiteLayer& lay
   return TrackStatus{
       StreamState::kUnreachable,
       publish_delay + proved_delay > deadline
-          ? explain_excess_delay(source, viewer.site, {publish_delay, proved_delay, layer.delay_uncertainty}, deadline)
+          ? explain_excess_delay(source, viewer.site,
+                                 {publish_delay, proved_delay, layer.delay_uncertainty, layer.route_delay_error},
+                                 deadline)
           : RefusalDetail::make_no_frames(source, viewer.site, 0s)};
 }
 
@@ -77,6 +79,25 @@ TrackStatus restrict_to_viewer(TrackId track, const SiteLayer& layer, const View
           RefusalDetail::make_last_hop_full(viewer.site, round_rate(viewer.last_hop_capacity))};
 }
 
+// The Forest judges a path by the longest deadline that it has seen, which may be another viewer's shorter one. Its
+// verdict includes a transfer of up to a quarter of a period, and the time for playout.
+bool meets_viewer_deadline(const RefusalDetail& path, const SiteLayer& layer, const ViewerConstraints& viewer) {
+  const TrackDescriptor descriptor = layer.descriptor != nullptr ? *layer.descriptor : TrackDescriptor{};
+  return descriptor.publish_delay + path.delay + layer.clock_margin + (descriptor.period / 4) +
+             forest_parameters::kDelayDeviation <
+         viewer.deadline.value_or(viewer.space_deadline);
+}
+
+// Whether the site's observations also hold now and for this viewer.
+bool is_cause_valid(const TrackStatus& status, const SiteLayer& layer, const ViewerConstraints& viewer) {
+  const RefusalCause cause = status.detail.cause;
+  // A lack of capacity explains missing frames only while the source has frames to send. It does not explain the wait
+  // for the first frame of a track that was never refused.
+  if (is_capacity_cause(cause)) return layer.has_recent_source_frames && status.state != StreamState::kJoining;
+  if (cause == RefusalCause::kPathTooLong) return !meets_viewer_deadline(status.detail, layer, viewer);
+  return cause != RefusalCause::kClockError || layer.is_clock_settled;
+}
+
 // A refusal outweighs a join, and one that capacity cannot end outweighs kNoBandwidth.
 bool is_worse_state(StreamState state, StreamState other) {
   return std::pair(state != StreamState::kFlowing, state) > std::pair(other != StreamState::kFlowing, other);
@@ -91,11 +112,7 @@ StreamStatus make_stream_status(StreamId stream, std::span<const SiteLayer> laye
     const TrackId track = make_track_id(stream, static_cast<uint8_t>(index));
     const SiteLayer& layer = layers[track.layer];
     TrackStatus status = restrict_to_viewer(track, layer, viewer);
-    // A lack of capacity explains missing frames only while the source has frames to send. It does not explain the
-    // wait for the first frame of a track that was never refused.
-    const bool are_frames_due = layer.has_recent_source_frames && status.state != StreamState::kJoining;
-    if ((is_capacity_cause(status.detail.cause) && !are_frames_due) ||
-        (status.detail.cause == RefusalCause::kClockError && !layer.is_clock_settled))
+    if (!is_cause_valid(status, layer, viewer))
       status.detail = RefusalDetail::make_no_frames(stream.site, viewer.site, 0s);
     const bool is_required = track.layer == 0 || !viewer.accepts_partial_frames;
     if (layer.descriptor != nullptr)

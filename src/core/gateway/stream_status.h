@@ -16,6 +16,7 @@ struct SiteLayer {
   Duration arrival_delay{};                     // From capture, of the fastest recent frame; 0 without one.
   Duration route_delay{};                       // Of the fastest path from the source.
   Duration route_delay_increase{};              // As in Forest.
+  Duration route_delay_error{};                 // As in Forest.
   Duration clock_margin{};                      // By how much route_delay may be too low.
   Duration delay_uncertainty{};                 // As in Forest.
   bool has_recent_source_frames = true;         // As in Forest.

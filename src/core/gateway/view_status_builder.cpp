@@ -83,6 +83,7 @@ StreamStatus ViewStatusBuilder::get_stream_status(TimePoint now, StreamId stream
       layer.delay_uncertainty = forest.get_delay_uncertainty(stream.site);
     }
     layer.route_delay = forest.get_route_delay(stream.site);
+    layer.route_delay_error = forest.get_route_delay_error(stream.site);
     layer.route_delay_increase = forest.get_route_delay_increase(stream.site);
     // A site that is heard is not down, though its path fails in one direction or a queue defers its new session.
     // Nor does a detour that replaces its link meanwhile show that the path is too long.

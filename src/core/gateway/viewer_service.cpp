@@ -18,8 +18,6 @@ constexpr Duration kStreamChangeInterval = 100ms;
 // Sending more viewers the frames that they have missed in a takeover would make the newest frames late.
 constexpr size_t kMaxCatchUpViewerCount = 400;
 constexpr size_t kMaxTurnStatusCount = 128;
-// From a view request until the Forest has judged its streams by its deadline.
-constexpr Duration kMaxDemandDelay = 100ms;
 
 // Whether the last hop's capacity is a figure of the viewer's statuses, or decides if its key frames are in time.
 bool depends_on_capacity(const NativeViewer& viewer) {
@@ -230,11 +228,6 @@ void ViewerService::update_viewer(TimePoint now, PeerId peer, NativeViewer& view
     const StreamId stream = viewer.streams[index];
     StreamStatus& status = view.streams.emplace_back(status_builder_.build_status(now, peer, viewer, request, index));
     const auto previous = std::ranges::find(viewer.statuses, status.stream, &StreamStatus::stream);
-    // The Forest may not have seen this viewer's deadline yet. A later poll states the cause if it still holds.
-    const bool is_new_cause = previous == viewer.statuses.end() || previous->detail.cause != status.detail.cause;
-    if (is_new_cause && status.detail.cause == RefusalCause::kPathTooLong &&
-        now < viewer.request_time + kMaxDemandDelay && has_viewer_with_shorter_deadline(request))
-      status.detail = RefusalDetail::make_no_frames(stream.site, context_.site, 0s);
     const bool was_refused = previous != viewer.statuses.end() && is_refusal(previous->state);
     if (is_refusal(status.state) && !was_refused && index < request.ranking.size()) ++viewer.refusal_count;
   }
@@ -266,13 +259,6 @@ void ViewerService::update_subscriptions(TimePoint now, PeerId peer, const Nativ
          .needs_full_quality = request.is_recording && !context_.access->is_outside(peer)});
   }
   forwarder_.set_subscriptions(now, peer, std::move(subscriptions));
-}
-
-bool ViewerService::has_viewer_with_shorter_deadline(const ViewRequest& request) const {
-  const Duration deadline = status_builder_.get_shorter_deadline(request).value_or(context_.config.deadline);
-  return std::ranges::any_of(std::views::values(viewers_), [&](const NativeViewer& other) {
-    return other.request && status_builder_.get_shorter_deadline(*other.request).value_or(deadline) < deadline;
-  });
 }
 
 std::vector<ViewerStatus> ViewerService::get_statuses(

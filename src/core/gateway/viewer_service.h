@@ -55,7 +55,6 @@ class ViewerService {
  private:
   void receive_request(TimePoint now, PeerId peer, ViewRequest request);
   [[nodiscard]] bool has_large_audience() const { return viewers_.size() >= kLargeAudienceSize; }
-  [[nodiscard]] bool has_viewer_with_shorter_deadline(const ViewRequest& request) const;
   void mark_viewer_changed(PeerId peer);
   void poll_viewers(TimePoint now);
   void poll_viewer(TimePoint now, PeerId peer, NativeViewer& viewer, ViewRequest& request);
