@@ -4,6 +4,9 @@
 // reacts at once, and a loop that keeps being woken takes one larger batch per interval. Kernel timestamps keep delay
 // measurements exact. See journal/relay-efficiency.md.
 //
+// Each gateway on a path adds about half of its interval to a frame's latency. A loop that is mostly idle therefore
+// uses only a quarter of the interval. See journal/added-latency.md.
+//
 // Late wakeups on busy cores show that the machine is short of CPU time. The interval then grows, which saves up to a
 // third of the loop's time, as long as the socket's buffer has room for the larger batches. A virtual machine also
 // wakes late while its cores are idle, and a longer interval would only add delay there. See journal/cpu-per-wakeup.md
@@ -11,6 +14,8 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
+#include <numeric>
 
 #include "core/base/units.h"
 
@@ -39,12 +44,20 @@ class TurnLimiter {
                    Duration min_interval = {}) {
     if (batch_size > max_batch_size_) large_batch_time_ = now;
     if (now <= large_batch_time_ + kLargeBatchMemory) min_interval = {};
-    const Duration interval = std::min(std::max(interval_ + update_extension(now), min_interval), max_interval);
+    const Duration extension = update_extension(now);
+    const double load = std::max(load_, to_seconds(extension) / to_seconds(kMaxExtension));
+    const Duration base_interval = from_seconds(to_seconds(interval_) * std::lerp(kIdleIntervalShare, 1.0, load));
+    const Duration interval = std::min(std::max(base_interval + extension, min_interval), max_interval);
     next_turn_time_ = std::clamp(next_turn_time_, now - kBurstTurnCount * interval, now) + interval;
   }
   // How long after get_next_turn_time a sleep until then ended.
   void record_wakeup_delay(Duration delay) {
     mean_wakeup_delay_s_ += (to_seconds(std::min(delay, kMaxExtension)) - mean_wakeup_delay_s_) * kDelayGain;
+  }
+  // The share of the time since the previous call that the loop has spent in turns.
+  void record_busy_share(double busy_share) {
+    const double load = std::clamp((busy_share - kLowBusyShare) / (kHighBusyShare - kLowBusyShare), 0.0, 1.0);
+    load_ = std::max(load, std::midpoint(load, load_));
   }
   // The unused share of the machine's CPU time.
   void record_idle_share(double idle_share) {
@@ -56,6 +69,10 @@ class TurnLimiter {
 
  private:
   static constexpr double kArrivalRateMbps = 10'000;
+  static constexpr double kIdleIntervalShare = 0.25;
+  // Between these, the interval rises to its full length. Admission limits the load only above them.
+  static constexpr double kLowBusyShare = 0.4;
+  static constexpr double kHighBusyShare = 0.6;
   static constexpr Duration kLargeBatchMemory = 2s;
   static constexpr Duration kUncontendedWakeupDelay = 200us;
   static constexpr int kExtensionPerDelay = 40;
@@ -77,6 +94,7 @@ class TurnLimiter {
   Duration interval_;
   size_t max_batch_size_;
   Duration max_extension_ = kMaxExtension;
+  double load_ = 1;  // 0 at kLowBusyShare, and 1 at kHighBusyShare.
   double mean_wakeup_delay_s_ = 0;
   TimePoint large_batch_time_ = kDistantPast;
   TimePoint extension_end_time_ = kDistantPast;

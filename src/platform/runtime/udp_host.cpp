@@ -64,8 +64,10 @@ class UdpHost::Implementation {
       read_time_ = turn_time;
       if (requests[0].revents != 0 || requests[3].revents != 0) receive_datagrams(endpoint);
       fallback_sockets.close_idle_sockets(turn_time);
-      if (turn_time >= idle_sample_time_) {
-        idle_sample_time_ = turn_time + kIdleSampleInterval;
+      if (const Duration elapsed_time = turn_time - idle_sample_time_; elapsed_time >= kIdleSampleInterval) {
+        idle_sample_time_ = turn_time;
+        const Duration sample_idle_time = idle_time - std::exchange(idle_time_at_sample_, idle_time);
+        turn_limiter_.record_busy_share(1 - (to_seconds(sample_idle_time) / to_seconds(elapsed_time)));
         core_idle_share = idle_meter_.measure_idle_share();
         turn_limiter_.record_idle_share(core_idle_share);
       }
@@ -199,6 +201,7 @@ class UdpHost::Implementation {
   TurnLimiter turn_limiter_;
   IdleMeter idle_meter_;
   TimePoint idle_sample_time_;
+  Duration idle_time_at_sample_{};
   FileDescriptor wakeup_;
   std::atomic<bool> is_wakeup_pending_ = false;
   std::mutex task_mutex_;

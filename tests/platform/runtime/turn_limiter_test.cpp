@@ -29,6 +29,14 @@ TEST(TurnLimiterTest, DefaultSocketBufferShortensTheIntervalAndZeroDisablesIt) {
   EXPECT_EQ(count_turns(disabled_limiter, TimePoint{0s}, 1s), 100'000);
 }
 
+TEST(TurnLimiterTest, MostlyIdleLoopUsesAQuarterOfTheIntervalUntilItIsBusy) {
+  TurnLimiter limiter(2ms, 4 << 20);
+  for (int index = 0; index < 20; ++index) limiter.record_busy_share(0.3);
+  EXPECT_NEAR(count_turns(limiter, TimePoint{0s}, 1s), 2000 + TurnLimiter::kBurstTurnCount, 1);
+  limiter.record_busy_share(0.7);
+  EXPECT_NEAR(count_turns(limiter, TimePoint{2s}, 1s), 500 + TurnLimiter::kBurstTurnCount, 1);
+}
+
 void record_wakeup_delays(TurnLimiter& limiter, Duration delay) {
   for (int index = 0; index < 1000; ++index) limiter.record_wakeup_delay(delay);
 }
