@@ -50,6 +50,10 @@ const CommandRegistration kRegistration([](CLI::App& application) {
       .add_option("--cpu-time-factor", arguments->options.cpu_time_factor,
                   "Each turn of a gateway takes this multiple of its real CPU time; not reproducible")
       ->check(CLI::Range(0.0, 100.0));
+  command
+      .add_option("--wakeup-delay-ms", arguments->options.wakeup_delay_ms,
+                  "Mean time for which every process waits for a core, as on the testbed's shared machine")
+      ->check(CLI::Range(0.0, 100.0));
   command.add_flag("--tls", arguments->options.uses_tls, "Use real TLS and AES-GCM instead of their stand-in");
   command.add_flag("--loss-breakdown", arguments->reports.has_loss_breakdown,
                    "Attribute each lost point of view_quality to a cause");

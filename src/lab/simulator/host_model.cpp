@@ -17,8 +17,8 @@ double read_thread_cpu_time_s() {
 
 }  // namespace
 
-HostModel::HostModel(double cpu_time_factor, uint64_t seed)
-    : cpu_time_factor_(cpu_time_factor), random_(seed), turn_limiter_(kRelayTurnInterval, kSocketBufferSize) {}
+HostModel::HostModel(Duration turn_interval, double cpu_time_factor, uint64_t seed)
+    : cpu_time_factor_(cpu_time_factor), random_(seed), turn_limiter_(turn_interval, kSocketBufferSize) {}
 
 Duration HostModel::run_work(const scenario::HostSettings& settings, const Process& process, const auto& work) {
   const double start_time_s = cpu_time_factor_ > 0 ? read_thread_cpu_time_s() : 0;
@@ -44,11 +44,15 @@ Duration HostModel::receive_datagrams(const scenario::HostSettings& settings, Pr
 }
 
 // As in GatewayHost, the wait for a core counts as idle time.
-void HostModel::report_load(Process& process) {
+void HostModel::report_load(const scenario::HostSettings& settings, Process& process) {
   if (phase_end_time_ < load_time_ + Gateway::kLoadInterval) return;
   const Duration busy_time = statistics_.busy_time + (phase_end_time_ - turn_start_time_);
-  if (load_time_ != Duration::min())
-    process.record_cpu_load(to_seconds(busy_time - busy_time_at_load_time_) / to_seconds(phase_end_time_ - load_time_));
+  if (load_time_ != Duration::min()) {
+    const double busy_share =
+        to_seconds(busy_time - busy_time_at_load_time_) / to_seconds(phase_end_time_ - load_time_);
+    turn_limiter_.record_busy_share(busy_share);
+    if (settings.cpu_share) process.record_cpu_load(busy_share);
+  }
   load_time_ = phase_end_time_;
   busy_time_at_load_time_ = busy_time;
 }
@@ -81,7 +85,7 @@ std::optional<Step> HostModel::run_process(Step step, const scenario::HostSettin
         break;
       case Phase::kReceiving:
         phase_ = Phase::kAdvancing;
-        if (settings.cpu_share) report_load(process);
+        report_load(settings, process);
         phase_end_time_ += run_work(settings, process, [&] { timer_step_ = process.advance_program(); });
         phase_end_time_ += from_milliseconds(settings.turn_ms);
         break;

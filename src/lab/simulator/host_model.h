@@ -1,4 +1,4 @@
-// The timing of a gateway's event loop on a machine where waking up and computing take time.
+// The timing of a process's event loop on a machine where waking up and computing take time.
 //
 // A turn has the phases of UdpHost. The process sleeps until an event and the TurnLimiter allow a turn, and gets a core
 // after a random wakeup delay. It reads the queued datagrams with their arrival times, and then advances. The datagrams
@@ -21,8 +21,8 @@ struct HostStatistics {
 
 class HostModel {
  public:
-  // See SimulationOptions for cpu_time_factor.
-  HostModel(double cpu_time_factor, uint64_t seed);
+  // See TurnLimiter for turn_interval, and SimulationOptions for cpu_time_factor.
+  HostModel(Duration turn_interval, double cpu_time_factor, uint64_t seed);
 
   // Continues the turn of `process`, or begins one. Returns the step of the next call, unless only an event can cause
   // work.
@@ -38,7 +38,7 @@ class HostModel {
   // multiplied by cpu_time_factor_.
   Duration run_work(const scenario::HostSettings& settings, const Process& process, const auto& work);
   Duration receive_datagrams(const scenario::HostSettings& settings, Process& process);
-  void report_load(Process& process);
+  void report_load(const scenario::HostSettings& settings, Process& process);
 
   double cpu_time_factor_;
   Random random_;

@@ -42,6 +42,10 @@ struct SimulationOptions {
   // keep a gateway from sending. It is 0 because such a run is not reproducible; set it to compare with real machines.
   // See journal/host-model.md.
   double cpu_time_factor = 0;
+  // If positive, all processes share one busy machine, as in the testbed: each gateway, camera and viewer waits this
+  // long for a core on average, and so does the link emulator. A site's own `host` settings take precedence. It is 0
+  // so that a run shows the protocol alone; set it to compare with the testbed. See journal/added-latency.md.
+  double wakeup_delay_ms = 0;
 };
 
 // A frame that is complete at a gateway. Times are true times.

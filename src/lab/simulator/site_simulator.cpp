@@ -1,5 +1,9 @@
 #include "lab/simulator/site_simulator.h"
 
+#include <utility>
+
+#include "platform/runtime/udp_host.h"
+
 #include <algorithm>
 #include <utility>
 
@@ -13,7 +17,6 @@ constexpr Duration kMaxGatewayStartDelay = 100ms;
 constexpr Duration kMaxClientStartDelay = 500ms;
 constexpr uint16_t kFirstClientPort = 40000;
 constexpr Duration kBusiestWindow = 1s;
-constexpr scenario::HostSettings kIdleHost;
 
 }  // namespace
 
@@ -24,6 +27,7 @@ SiteSimulator::SiteSimulator(const scenario::Scenario& scenario, size_t site_ind
       site_index_(site_index),
       create_security_provider_(std::move(create_security_provider)),
       options_(options),
+      default_host_settings_{.wakeup_delay_ms = options.wakeup_delay_ms, .delivery_delay_ms = options.wakeup_delay_ms},
       clock_(make_site_clock(scenario, site_index)),
       random_(derive_seed(scenario, "processes " + scenario.sites[site_index].name)),
       step_(first_step),
@@ -45,8 +49,8 @@ SiteSimulator::SiteSimulator(const scenario::Scenario& scenario, size_t site_ind
     viewer_process_indexes_[viewer_index] = process_index;
     if (viewer.last_hop) network_.attach_last_hop(static_cast<uint16_t>(process_index), viewer_index);
   }
-  host_settings_ = {site.host ? &*site.host : &kIdleHost};
-  if (site.host || options.cpu_time_factor > 0) add_host_models();
+  host_settings_ = {site.host ? &*site.host : &default_host_settings_};
+  if (site.host || options.cpu_time_factor > 0 || options.wakeup_delay_ms > 0) add_host_models();
   for (const scenario::Event& event : scenario.events) schedule_event(event);
 }
 
@@ -137,7 +141,10 @@ void SiteSimulator::add_host_models() {
   const scenario::Site& site = scenario_.sites[site_index_];
   Random random(derive_seed(scenario_, "hosts " + site.name));
   for (int index = 0; index < site.gateway_count; ++index)
-    slots_[index].host.emplace(options_.cpu_time_factor, random.draw_bits());
+    slots_[index].host.emplace(kRelayTurnInterval, options_.cpu_time_factor, random.draw_bits());
+  if (options_.wakeup_delay_ms <= 0) return;
+  for (size_t index = site.gateway_count; index < slots_.size(); ++index)
+    slots_[index].host.emplace(Duration(), /*cpu_time_factor=*/0, random.draw_bits());
 }
 
 const HostStatistics* SiteSimulator::find_host_statistics(int gateway_index) const {
@@ -246,7 +253,10 @@ void SiteSimulator::begin_stall(size_t process_index) {
 
 std::optional<Step> SiteSimulator::run_process(size_t process_index) {
   Slot& slot = slots_[process_index];
-  if (slot.host) return slot.host->run_process(step_, *host_settings_.back(), slot.process);
+  if (slot.host) {
+    const bool is_client = std::cmp_greater_equal(process_index, scenario_.sites[site_index_].gateway_count);
+    return slot.host->run_process(step_, is_client ? default_host_settings_ : *host_settings_.back(), slot.process);
+  }
   if (options_.stalls.probability > 0 && random_.draw_uniform() < options_.stalls.probability)
     begin_stall(process_index);
   slot.process.receive_datagrams(/*has_arrival_times=*/false);

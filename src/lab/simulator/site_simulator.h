@@ -79,6 +79,7 @@ class SiteSimulator {
   size_t site_index_;
   SecurityProviderFactory create_security_provider_;
   SimulationOptions options_;
+  scenario::HostSettings default_host_settings_;  // For a site without a `host` key.
   // The site's own settings, followed by those of each LoadHost event in force. The last one applies.
   std::vector<const scenario::HostSettings*> host_settings_;
   FrameObserver frame_observer_;

@@ -33,6 +33,23 @@ TEST_F(HostModelTest, EachSettingDelaysFrames) {
   }
 }
 
+// The viewer shares the camera's site, and a site's `host` key does not delay clients.
+TEST_F(HostModelTest, WakeupDelayOptionAlsoDelaysClients) {
+  add_viewer(scenario_, 0, {"a/0"});
+  scenario_.sites[0].host.emplace();
+  const auto measure_latency_ms = [&](const SimulationOptions& options) {
+    run_scenario(3, options);
+    const std::vector deliveries = list_deliveries(scenario_.viewers.back().name, "a/0");
+    EXPECT_GE(deliveries.size(), 30);
+    double sum_s = 0;
+    for (const Delivery& delivery : deliveries) sum_s += delivery.time_s - delivery.capture_time_s;
+    return 1000 * sum_s / static_cast<double>(deliveries.size());
+  };
+  const double idle_latency_ms = measure_latency_ms({});
+  EXPECT_THAT(measure_latency_ms({.wakeup_delay_ms = 4}) - idle_latency_ms,
+              testing::AllOf(testing::Gt(2), testing::Lt(40)));
+}
+
 TEST_F(HostModelTest, LoadHostEventAppliesOnlyDuringItsDuration) {
   add_event(0.5, 1, scenario::LoadHost{0, {.turn_ms = 8}});
   run_scenario(3);
