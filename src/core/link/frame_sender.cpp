@@ -1,5 +1,7 @@
 #include "core/link/frame_sender.h"
 
+#include <algorithm>
+
 #include "core/link/send_queue.h"
 
 namespace viewcast {
@@ -98,10 +100,7 @@ size_t FrameSender::send_symbols(TimePoint now, const TransferPointer& transfer,
   size_t sent_bytes = 0;
   for (uint32_t segment_index = 0; segment_index < transfer->segments.size(); ++segment_index) {
     OutgoingSegment& segment = transfer->segments[segment_index];
-    if (segment.get_pending_count() > 0 && segment.first_packet_number &&
-        path_.get_next_packet_number() + SymbolSet().size() - *segment.first_packet_number > kMaxPacketDistance) {
-      segment.restart_segment();  // A symbol header could not name it, so it starts anew.
-    }
+    if (segment.get_pending_count() > 0 && !can_name_symbols(segment)) segment.restart_segment();
     for (std::optional<uint32_t> index = 0;
          sent_bytes < allowance && (index = segment.find_available_symbol(*transfer->frame, *index));) {
       send_symbol(now, transfer, segment_index, *index);
@@ -136,17 +135,40 @@ void FrameSender::send_symbol(TimePoint now, const TransferPointer& transfer, ui
   repair_planner_.record_symbol(wire_size, is_repair ? 0 : end - begin);
   if (!is_repair && segment.get_unsent_source_count() == 0) {
     finish_sources(now, *transfer, segment);
+    if (segment.spare_parity_count > 0) uplink_queue_.add_spare_parity(now, transfer);
   } else if (is_repair && symbol_index < layout.get_source_count()) {
     ++path_.get_context().statistics.retransmitted_packet_count;
     tail_ping_count_ = kLossyTailPingCount;
   }
 }
 
+bool FrameSender::send_spare_parity(TimePoint now, const TransferPointer& transfer, size_t allowance) {
+  for (OutgoingSegment& segment : transfer->segments) {
+    if (segment.spare_parity_count == 0 || !can_name_symbols(segment)) continue;
+    const size_t wire_size = get_wire_size(segment);
+    const auto count = static_cast<uint32_t>(std::clamp<size_t>(allowance / wire_size, 1, segment.spare_parity_count));
+    segment.spare_parity_count -= count;
+    segment.add_parity(*transfer->frame, count);
+    repair_planner_.record_spare_parity(send_symbols(now, transfer, count * wire_size));
+    break;
+  }
+  return std::ranges::any_of(transfer->segments, [this](const OutgoingSegment& segment) {
+    return segment.spare_parity_count > 0 && can_name_symbols(segment);
+  });
+}
+
+// A symbol header names its segment by the distance to the segment's first packet.
+bool FrameSender::can_name_symbols(const OutgoingSegment& segment) const {
+  return !segment.first_packet_number ||
+         path_.get_next_packet_number() + SymbolSet().size() - *segment.first_packet_number <= kMaxPacketDistance;
+}
+
 void FrameSender::finish_sources(TimePoint now, Transfer& transfer, OutgoingSegment& segment) {
   const RepairPlanner::Plan plan = repair_planner_.plan_repair(now, transfer, segment.get_layout());
   segment.add_parity(*transfer.frame, plan.parity_count);
-  repair_planner_.record_spare_parity(plan.spare_parity_count * get_wire_size(segment));
-  if (plan.needs_tail_ping) tail_ping_count_ = now - last_loss_time_ < kRecentLossAge ? kLossyTailPingCount : 1;
+  segment.spare_parity_count = plan.spare_parity_count;
+  if (plan.needs_tail_ping)
+    tail_ping_count_ = now - repair_planner_.get_last_loss_time() < kRecentLossAge ? kLossyTailPingCount : 1;
   if (transfer.is_sent || std::ranges::any_of(transfer.segments, &OutgoingSegment::get_unsent_source_count)) return;
   transfer.is_sent = true;
   const uint32_t frame_size = transfer.frame->get_info().size;
@@ -169,7 +191,7 @@ void FrameSender::receive_nack(TimePoint now, const NackChunk& nack) {
   if (history_.take_black_hole_signal()) mtu_prober_.restart_search(now);
   if (lost_symbols.empty()) return;
   path_.record_loss();
-  last_loss_time_ = now;
+  repair_planner_.record_loss(now);
   if (path_.get_context().config.repair_policy == RepairPolicy::kFecOnly) return;
   for (const auto& [transfer, symbol] : lost_symbols) {
     if (!transfer || !transfer->frame) {
@@ -212,7 +234,8 @@ TimePoint FrameSender::get_ping_time() const {
 }
 
 Duration FrameSender::get_tail_ping_delay() const {
-  if (!path_.is_local() || last_symbol_time_ - last_loss_time_ <= kLocalLossTimeout) return kTailPingDelay;
+  if (!path_.is_local() || last_symbol_time_ - repair_planner_.get_last_loss_time() <= kLocalLossTimeout)
+    return kTailPingDelay;
   if (last_frame_size_ <= kMaxSmallFrameSize) return kSmallFramePingDelay;
   return path_.get_role() == Role::kViewer ? kViewerPingDelay : kTailPingDelay;
 }

@@ -28,6 +28,8 @@ class FrameSender {
   // Sends the transfer's available symbols until `allowance` bytes are reached. Returns the bytes sent.
   size_t send_symbols(TimePoint now, const TransferPointer& transfer, size_t allowance);
   void send_padding(TimePoint now, size_t byte_count);
+  // Sends about `allowance` bytes of the spare parity of a transfer that is not queued. Returns whether any remains.
+  bool send_spare_parity(TimePoint now, const TransferPointer& transfer, size_t allowance);
   void receive_nack(TimePoint now, const NackChunk& nack);
   void write_due_chunks(TimePoint now, ControlWriter& writer);
   // When write_due_chunks or remove_expired_transfers next has work.
@@ -56,6 +58,7 @@ class FrameSender {
   void send_symbol(TimePoint now, const TransferPointer& transfer, uint32_t segment_index, uint32_t symbol_index);
   void finish_sources(TimePoint now, Transfer& transfer, OutgoingSegment& segment);
   void retransmit_symbol(TimePoint now, const TransferPointer& transfer, OutgoingSegment& segment);
+  [[nodiscard]] bool can_name_symbols(const OutgoingSegment& segment) const;
   [[nodiscard]] TimePoint get_expiry_time() const;  // Of the oldest retained transfer.
   [[nodiscard]] TimePoint get_ping_time() const;
   [[nodiscard]] Duration get_tail_ping_delay() const;
@@ -73,7 +76,6 @@ class FrameSender {
   ByteVector symbol_buffer_;
   TimePoint last_symbol_time_ = kDistantPast;
   size_t last_frame_size_ = 0;
-  TimePoint last_loss_time_ = kDistantPast;
   uint32_t tail_ping_count_ = 0;  // Still to be sent.
 };
 

@@ -42,8 +42,8 @@ void OutgoingSegment::add_parity(const Frame& frame, uint32_t parity_count) {
   for (uint32_t index = 0; index < layout_->get_source_count(); ++index) {
     sources[index] = layout_->read_symbol(frame, index, edge_buffers[index == 0 ? 0 : 1]).data();
   }
-  parity_ =
-      encode_parity(std::span(sources).first(layout_->get_source_count()), layout_->get_symbol_size(), parity_count);
+  const uint32_t row_count = symbol_count_ - layout_->get_source_count() + parity_count;
+  parity_ = encode_parity(std::span(sources).first(layout_->get_source_count()), layout_->get_symbol_size(), row_count);
   for (uint32_t row = 0; row < parity_count; ++row) add_pending_symbol(symbol_count_++);
 }
 

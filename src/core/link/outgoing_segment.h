@@ -23,7 +23,7 @@ class OutgoingSegment {
   }
   // Returns the bytes of pending symbol `index`, which may be in `buffer`, and counts it as sent.
   ByteSpan take_symbol(const Frame& frame, uint32_t index, ByteVector& buffer);
-  // Requires that every source symbol has been sent.
+  // Adds parity_count further symbols. Requires that every source symbol has been sent.
   void add_parity(const Frame& frame, uint32_t parity_count);
 
   void record_loss(uint32_t index);
@@ -35,6 +35,7 @@ class OutgoingSegment {
   [[nodiscard]] uint32_t get_unsent_source_count() const { return unsent_source_count_; }
 
   std::optional<uint64_t> first_packet_number;
+  uint32_t spare_parity_count = 0;  // Planned, and added once the uplink is idle.
 
  private:
   void add_pending_symbol(uint32_t index);

@@ -29,10 +29,15 @@ constexpr Duration kOverheadLifetime = 2s;
 constexpr double kPredictionFrameCount = 8;
 constexpr double kDefaultFrameSize = 100'000;
 constexpr double kMaxSeededOverhead = 10;
+// Spare parity costs CPU time and traffic, so a path gets it only for this long after a loss,
+constexpr Duration kLossMemory = 60s;
+// and only if a retransmission takes long enough to delay an instant noticeably.
+constexpr Duration kMinSpareParityRoundTrip = 15ms;
 // Admission refuses nothing below this utilization.
 constexpr double kScarceUtilization = 0.75;
-// Below it, parity is added until the hop is expected to lose this share of a track's value. The CPU time per frame
-// byte is proportional to a segment's parity count, so only up to kMaxSpareParityCount symbols.
+// Below it, and where no retransmission fits, parity is added until the hop is expected to lose this share of a track's
+// value. The CPU time per frame byte is proportional to a segment's parity count, so only up to kMaxSpareParityCount
+// symbols.
 constexpr double kResidualLossShare = 0.0005;
 constexpr uint32_t kMaxSpareParityCount = 6;
 
@@ -96,12 +101,14 @@ RepairPlanner::Plan RepairPlanner::plan_repair(TimePoint now, const Transfer& tr
   Plan plan;
   if (context.config.repair_policy != RepairPolicy::kNackOnly) {
     plan.parity_count = choose_parity_count(model, layout.get_source_count(), loss_cost * discount);
-    // Encoding costs CPU time, so spare capacity goes only to measured loss that no retransmission can repair.
-    if (!path_.is_local() && path_.get_estimate().loss_ratio > 0 && discount >= 1 &&
-        context.capacity.get_utilization(now, path_.get_id()) < kScarceUtilization) {
-      const uint32_t count = choose_spare_parity_count(model, layout.get_source_count(), loss_cost);
+    if (!path_.is_local() && !transfer.options.is_speculative && now - last_loss_time_ < kLossMemory) {
+      const double utilization = context.capacity.get_utilization(now, path_.get_id());
+      // Behind a token bucket, idle time is not free: the next frames need the tokens.
+      const bool is_idle_time_free = utilization < 1 && context.capacity.get_condition(std::nullopt).burst_size == 0;
+      uint32_t count = is_idle_time_free && path_.get_round_trip_time() >= kMinSpareParityRoundTrip ? 1 : 0;
+      if (discount >= 1 && path_.get_estimate().loss_ratio > 0 && utilization < kScarceUtilization)
+        count = std::max(count, choose_spare_parity_count(model, layout.get_source_count(), loss_cost));
       plan.spare_parity_count = count - std::min(count, plan.parity_count);
-      plan.parity_count += plan.spare_parity_count;
     }
   }
   const double ping_cost = static_cast<double>(path_.get_packet_overhead()) / (layout.get_description().length + 1);

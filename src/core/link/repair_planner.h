@@ -1,8 +1,8 @@
 // Decides how one path repairs loss, and accounts for what that costs.
 //
 // Retransmission is always the fallback. Parity is added to the extent that retransmission would fail, which it does
-// when no round trip fits before the frame's arrival_target, or would delay the frame by much. It is cheap
-// while the path has capacity that no frame needs.
+// when no round trip fits before the frame's arrival_target, or would delay the frame by much. A path that
+// has lost packets also gets spare parity, which uses only idle capacity; see SpareParityQueue.
 #pragma once
 
 #include "core/link/peer_path.h"
@@ -15,7 +15,7 @@ class RepairPlanner {
  public:
   struct Plan {
     uint32_t parity_count = 0;
-    uint32_t spare_parity_count = 0;  // The part of it that a full path would not carry.
+    uint32_t spare_parity_count = 0;  // Further symbols, which leave only while no frame waits for the uplink.
     bool needs_tail_ping = false;     // Whether to spend a packet on revealing the loss of the last symbols early.
   };
 
@@ -29,8 +29,10 @@ class RepairPlanner {
     recent_wire_bytes_ += static_cast<double>(wire_size);
     recent_frame_bytes_ += static_cast<double>(new_frame_bytes);
   }
-  // Such parity yields to new tracks, so it is no part of the wire overhead.
+  // Spare parity yields to frames, so it is no part of the wire overhead.
   void record_spare_parity(size_t wire_size) { recent_wire_bytes_ -= static_cast<double>(wire_size); }
+  void record_loss(TimePoint now) { last_loss_time_ = now; }
+  [[nodiscard]] TimePoint get_last_loss_time() const { return last_loss_time_; }
   void record_sent_frame(TimePoint now, size_t frame_size);
   // As if the path had just carried many frames at wire_overhead.
   void seed_wire_overhead(TimePoint now, double wire_overhead);
@@ -50,6 +52,7 @@ class RepairPlanner {
   double recent_wire_bytes_ = 0;
   double recent_frame_bytes_ = 0;
   TimePoint last_frame_time_ = kDistantPast;
+  TimePoint last_loss_time_ = kDistantPast;
 };
 
 }  // namespace viewcast

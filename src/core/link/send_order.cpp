@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <tuple>
 
 #include "core/link/frame_sender.h"
 #include "core/link/load_shedding.h"
@@ -18,11 +19,28 @@ constexpr float kMinPriority = 0.1F;
 // A subtree is deep if its target lies this long before its deadline. Beyond this share of that span, a frame is stale.
 constexpr Duration kMinDeepSpan = 100ms;
 constexpr double kStaleSpanShare = 0.1;
+// A backlog up to this long ends within about one frame period.
+constexpr Duration kMaxShortBacklog = 40ms;
+
+// A short backlog puts no frame at risk, so its order decides only the latency.
+enum class Backlog : uint8_t { kShort, kLong };
+
+// A key frame may follow at any time, so a queue with inter-coded frames is never short.
+Backlog classify_backlog(std::optional<BitRate> uplink_rate, std::span<const TransferPointer> transfers) {
+  if (!uplink_rate) return Backlog::kLong;
+  size_t byte_count = 0;
+  for (const TransferPointer& transfer : transfers) {
+    if (transfer->service_class == ServiceClass::kSpeculative) continue;
+    if (transfer->is_inter_coded()) return Backlog::kLong;
+    byte_count += transfer->pending_bytes;
+  }
+  return get_send_duration(*uplink_rate, byte_count) < kMaxShortBacklog ? Backlog::kShort : Backlog::kLong;
+}
 
 // Repairs and layer 0 are small, and whole frames depend on them, so they precede other transfers. Until shortly before
 // its target, layer 0 competes by time instead if that can save a chain, or a frame that never had as much slack. A
-// backlog of other frames is no reason: delaying layer 0 would only make that backlog permanent.
-void choose_preceding_transfers(TimePoint now, std::span<const TransferPointer> transfers) {
+// long backlog of other frames is no reason: delaying layer 0 would only make that backlog permanent.
+void choose_preceding_transfers(TimePoint now, Backlog backlog, std::span<const TransferPointer> transfers) {
   const auto get_due_time = [](const Transfer& transfer) {
     return transfer.options.arrival_target - transfer.sender->get_path().get_estimate().one_way_delay;
   };
@@ -35,7 +53,8 @@ void choose_preceding_transfers(TimePoint now, std::span<const TransferPointer> 
     min_due_delay = std::min(min_due_delay, transfer->is_inter_coded() ? Duration::min() : get_due_delay(*transfer));
   }
   for (const TransferPointer& transfer : transfers) {
-    const bool can_yield = get_due_time(*transfer) - now >= kYieldMargin && get_due_delay(*transfer) > min_due_delay;
+    const bool can_yield = get_due_time(*transfer) - now >= kYieldMargin &&
+                           (backlog == Backlog::kShort || get_due_delay(*transfer) > min_due_delay);
     transfer->precedes_others = transfer->is_sent || (transfer->is_base_layer() && !can_yield);
   }
 }
@@ -76,9 +95,20 @@ void apply_path_rates(TimePoint now, std::span<const TransferPointer> transfers)
   }
 }
 
+// Earlier is preferred. An instant waits for its last frame, so in a short backlog the frames for one peer's views
+// leave together: interleaved with other peers' frames, every instant would complete only at the backlog's end.
+TimePoint get_preference_time(Backlog backlog, const Transfer& transfer) {
+  const SendOptions& options = transfer.options;
+  if (backlog == Backlog::kShort)
+    return options.arrival_target - options.preferred_lead - transfer.sender->get_path().get_estimate().one_way_delay;
+  const double level = std::log2(std::max(kMinPriority, options.priority));
+  return transfer.send_key.time - from_seconds(level * to_seconds(kLeadPerPriorityDoubling)) - options.preferred_lead -
+         (transfer.is_base_layer() || transfer.is_sent ? kBaseLayerLead : 0ms);
+}
+
 // Lawler's rule: fills the order from its end, each time with the least preferred transfer that can wait that long.
 // The first transfer begins at start_time. Returns when the last one ends.
-TimePoint apply_priorities(TimePoint now, TimePoint start_time, std::optional<BitRate> uplink_rate,
+TimePoint apply_priorities(TimePoint now, TimePoint start_time, std::optional<BitRate> uplink_rate, Backlog backlog,
                            std::span<TransferPointer> transfers) {
   const auto get_duration = [&](const Transfer& transfer) {
     const BitRate rate = uplink_rate ? *uplink_rate : get_path_rate(transfer);
@@ -89,19 +119,15 @@ TimePoint apply_priorities(TimePoint now, TimePoint start_time, std::optional<Bi
   const TimePoint last_end_time = end_time;
 
   struct Candidate {
-    std::pair<TimePoint, uint64_t> preference;  // Lower is better.
+    std::tuple<TimePoint, PeerId, uint64_t> preference;  // Lower is better.
     TransferPointer transfer;
   };
   std::vector<Candidate> heap;
   for (size_t position = transfers.size(), next = position; position-- > 0;) {
     while (next > 0 && (heap.empty() || transfers[next - 1]->send_key.time - kYieldMargin >= end_time)) {
       TransferPointer& transfer = transfers[--next];
-      const double level = std::log2(std::max(kMinPriority, transfer->options.priority));
-      const Duration lead = from_seconds(level * to_seconds(kLeadPerPriorityDoubling));
-      heap.push_back({{transfer->send_key.time - lead - transfer->options.preferred_lead -
-                           (transfer->is_base_layer() || transfer->is_sent ? kBaseLayerLead : 0ms),
-                       transfer->sequence},
-                      std::move(transfer)});
+      const PeerId group = backlog == Backlog::kShort ? transfer->sender->get_path().get_peer() : PeerId::kNone;
+      heap.push_back({{get_preference_time(backlog, *transfer), group, transfer->sequence}, std::move(transfer)});
       std::ranges::push_heap(heap, {}, &Candidate::preference);
     }
     std::ranges::pop_heap(heap, {}, &Candidate::preference);
@@ -169,7 +195,8 @@ void plan_send_order(TimePoint now, SchedulingPolicy policy, std::optional<BitRa
     }
   }
   if (policy != SchedulingPolicy::kStrictPriority) defer_superseded_transfers(now, transfers);
-  choose_preceding_transfers(now, transfers);
+  const Backlog backlog = classify_backlog(uplink_rate, transfers);
+  choose_preceding_transfers(now, backlog, transfers);
   for (const TransferPointer& transfer : transfers) transfer->send_key = get_send_key(policy, *transfer);
   std::ranges::sort(transfers, is_earlier);
   if (policy == SchedulingPolicy::kStrictPriority) return;
@@ -183,8 +210,9 @@ void plan_send_order(TimePoint now, SchedulingPolicy policy, std::optional<BitRa
   if (policy != SchedulingPolicy::kPriorityWithinTargets) return;
   const auto base_layer_end = std::ranges::partition_point(
       planned, [](const TransferPointer& transfer) { return transfer->send_key.layer_order == 0; });
-  const TimePoint base_layer_end_time = apply_priorities(now, now, uplink_rate, {planned.begin(), base_layer_end});
-  apply_priorities(now, base_layer_end_time, uplink_rate, {base_layer_end, planned.end()});
+  const TimePoint base_layer_end_time =
+      apply_priorities(now, now, uplink_rate, backlog, {planned.begin(), base_layer_end});
+  apply_priorities(now, base_layer_end_time, uplink_rate, backlog, {base_layer_end, planned.end()});
 }
 
 }  // namespace viewcast

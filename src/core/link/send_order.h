@@ -9,7 +9,8 @@
 // 3. Move the transfers of each path forward by the time that they need at that path's own rate, so that a nearly full
 //    link is not left idle while the uplink serves others.
 // 4. Give each transfer a lead that grows with its priority, over those that have time to spare. Large subtrees then
-//    get their frames early and at a steady delay, and a backlog falls on the leaves.
+//    get their frames early and at a steady delay, and a backlog falls on the leaves. If the uplink's backlog ends
+//    within about a frame period, the transfers instead leave in the order in which viewers would wait for them.
 #pragma once
 
 #include <optional>

@@ -52,6 +52,7 @@ void SendQueue::enforce_transfer_limit() {
 }
 
 void SendQueue::cancel_transfers(const std::function<bool(const Transfer&)>& is_cancelled) {
+  spare_parity_.cancel_transfers(is_cancelled);
   for (const TransferPointer& transfer : transfers_) {
     if (is_cancelled(*transfer)) drop_transfer(*transfer, DropCause::kSendCancelled);
   }
@@ -68,7 +69,7 @@ void SendQueue::expire_transfer(TimePoint now, Transfer& transfer) {
 TimePoint SendQueue::send_transfers(TimePoint now) {
   const TimePoint resume_time = std::exchange(uplink_resume_time_, kNever);
   if (resume_time <= now) context_.capacity.record_uplink_wakeup_delay(now - resume_time);
-  if (transfers_.empty()) return kNever;
+  if (transfers_.empty()) return spare_parity_.send_parity(now);
   const auto get_uplink_time = [&] { return is_uplink_ ? context_.capacity.get_next_uplink_send_time(now) : now; };
   TimePoint uplink_time = get_uplink_time();
   if (uplink_time > now) return uplink_resume_time_ = uplink_time;
@@ -76,18 +77,20 @@ TimePoint SendQueue::send_transfers(TimePoint now) {
 
   TimePoint next_time = kNever;
   bool has_dequeued = false;
+  bool has_reached_speculative = false;
   for (const TransferPointer& transfer : transfers_) {
     if (transfer->is_starved()) continue;
     const uint64_t packet_count = context_.statistics.sent_packet_count;
+    if (transfer->service_class == ServiceClass::kSpeculative && !std::exchange(has_reached_speculative, true))
+      next_time = std::min(next_time, spare_parity_.send_parity(now));
     next_time = std::min(next_time, send_transfer(now, transfer));
     has_dequeued = has_dequeued || !transfer->is_queued;
     if (context_.statistics.sent_packet_count != packet_count) uplink_time = get_uplink_time();
     if (uplink_time > now) break;
   }
   if (has_dequeued) remove_dequeued_transfers();
-  if (transfers_.empty()) return kNever;
-  if (uplink_time > now) return uplink_resume_time_ = uplink_time;
-  return next_time;
+  if (!transfers_.empty() && uplink_time > now) return uplink_resume_time_ = uplink_time;
+  return std::min(next_time, spare_parity_.send_parity(now));
 }
 
 // Returns when the transfer's path next has an allowance, or kNever if the transfer does not wait for one.

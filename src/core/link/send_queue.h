@@ -12,6 +12,7 @@
 
 #include "core/link/peer_path.h"
 #include "core/link/send_forecast.h"
+#include "core/link/spare_parity_queue.h"
 #include "core/link/transfer.h"
 
 namespace viewcast {
@@ -25,6 +26,8 @@ class SendQueue {
   SendQueue(LinkContext& context, PathKind kind) : context_(context), is_uplink_(kind == PathKind::kRemote) {}
 
   void add_transfer(const TransferPointer& transfer);
+  // The spare parity of `transfer` follows all transfers except the speculative ones.
+  void add_spare_parity(TimePoint now, const TransferPointer& transfer) { spare_parity_.add_transfer(now, transfer); }
   void cancel_transfers(const std::function<bool(const Transfer&)>& is_cancelled);
   // Drops `transfer` if it is late, without waiting for the next call of send_transfers.
   void expire_transfer(TimePoint now, Transfer& transfer);
@@ -48,6 +51,7 @@ class SendQueue {
   LinkContext& context_;
   bool is_uplink_;
   std::vector<TransferPointer> transfers_;
+  SpareParityQueue spare_parity_{context_};
   size_t transfer_limit_ = kBaseTransferLimit;  // Recomputed when the queue reaches it.
   uint64_t next_sequence_ = 0;
   TimePoint uplink_resume_time_ = kNever;  // While the queue waits for the uplink.

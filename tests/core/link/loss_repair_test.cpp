@@ -79,6 +79,14 @@ TEST_F(LossRepairTest, SpareCapacityBuysParityThatAdmissionDoesNotCount) {
   EXPECT_LT(result.reported_overhead, 1.16);
 }
 
+// A retransmission would arrive a round trip of 100 ms later, for 3% of the frames.
+TEST_F(LossRepairTest, SpareParityAvoidsRetransmissionDelayOnAnIdleUplink) {
+  frame_size = 4000;
+  const RepairResult result = measure_repair({.mbps = 200, .delay_ms = 50, .loss_percent = 1}, 1000);
+  EXPECT_LT(result.p99_delay, 60ms);
+  EXPECT_LT(result.reported_overhead, 1.16);
+}
+
 TEST_F(LossRepairTest, ALowPriorityGetsLessParity) {
   const RepairResult result = measure_repair(make_lossy_link(180), 1000, 0.2F);
   EXPECT_GE(result.on_time_ratio, 0.99);
