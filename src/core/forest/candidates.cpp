@@ -218,7 +218,9 @@ class CandidateSearch {
       candidate.min_bid = std::max(candidate.min_bid, backoff.min_bid);
     }
     if (candidate.firm_min_bid) candidate.firm_min_bid = std::max(*candidate.firm_min_bid, candidate.min_bid);
-    candidate.overhead_cost = get_deviation_cost(node_, id) + get_lateness_cost(node_, candidate.position) +
+    candidate.speed_cost = get_speed_cost(site_, node_, *neighbor, candidate.position, false);
+    candidate.overhead_cost = candidate.speed_cost + get_deviation_cost(node_, id) +
+                              get_lateness_cost(node_, candidate.position) +
                               get_latency_cost(node_, candidate.position) + get_scarcity_cost(node_, *neighbor, false);
     return &candidates_.emplace_back(candidate);
   }

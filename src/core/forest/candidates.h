@@ -17,6 +17,7 @@ struct Candidate {
   // The same if no displaced copy could move to another parent; unknown without a quote, and for a transit.
   std::optional<float> firm_min_bid;
   float overhead_cost = 0;  // The objective's other running costs.
+  float speed_cost = 0;     // The part of them that get_speed_cost adds.
   bool is_transit = false;
   bool descends_from_parent = false;  // From the node's present one.
   bool is_near_fit = false;           // Only the headroom of its uplink or link may keep the copy out.

@@ -67,8 +67,8 @@ void add_children(const SiteState& site, TreeNode& node) {
   }
 }
 
-// A request has two deadlines and one preferred delay, which keep the consumers' weighted means. A deadline that no
-// path meets sets no target.
+// A request has two deadlines, which keep the consumers' weighted mean, and one preferred delay, which is the earliest
+// of any viewer. A deadline that no path meets sets no target.
 void summarize_consumers(TreeNode& node, Duration min_delay) {
   SubtreeDemand& demand = node.demand;
   demand.deadline_delay = std::chrono::floor<std::chrono::milliseconds>(demand.deadline_delay);
@@ -77,14 +77,14 @@ void summarize_consumers(TreeNode& node, Duration min_delay) {
   double value = 0;
   double urgency = 0;
   double latency_cost = 0;
-  double weighted_delay_s = 0;
+  Duration preferred_delay = kMaxTrackDelay;
   for (const Consumer& consumer : node.consumers) {
     value += consumer.value;
     if (consumer.is_speculative || consumer.deadline_delay < min_delay) continue;
     demand.target_delay = std::min(demand.target_delay, consumer.deadline_delay);
     urgency += consumer.value * to_seconds(demand.deadline_delay - consumer.deadline_delay);
     latency_cost += consumer.latency_cost_per_second;
-    weighted_delay_s += consumer.latency_cost_per_second * to_seconds(consumer.preferred_delay);
+    if (consumer.latency_cost_per_second > 0) preferred_delay = std::min(preferred_delay, consumer.preferred_delay);
   }
   demand.value = std::min(static_cast<float>(value), kMaxValue);
   if (demand.target_delay < demand.deadline_delay) {
@@ -94,8 +94,7 @@ void summarize_consumers(TreeNode& node, Duration min_delay) {
             .get_value();
   }
   demand.latency_cost_per_second = std::min(static_cast<float>(latency_cost), kMaxValue);
-  demand.preferred_delay =
-      latency_cost > 0 ? round_delay(from_seconds(weighted_delay_s / latency_cost)) : demand.target_delay;
+  demand.preferred_delay = latency_cost > 0 ? round_delay(preferred_delay) : demand.target_delay;
 }
 
 // Routed tracks cannot outbid an auctioned copy, so a prefetch that is worth less than they are ends by itself.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "core/forest/routes.h"
+
 namespace viewcast {
 namespace {
 
@@ -25,6 +27,22 @@ Duration get_frame_time(const TrackDescriptor& descriptor, BitRate capacity) {
 
 BitRate get_payload_capacity(const SiteState& site, const Neighbor& neighbor) {
   return std::min(neighbor.path.capacity, site.uplink_capacity) / neighbor.path.wire_overhead;
+}
+
+// What the copy would wait on the uplink of `parent`, at the utilization that its quote states.
+Duration predict_uplink_wait(const TreeNode& node, const Neighbor& parent, bool is_source, bool is_carried) {
+  double utilization = 0.5;
+  if (parent.quote) {
+    const BitRate spare_rate =
+        parent.get_spare_uplink_rate() - parent.unquoted_rate - (is_carried ? BitRate() : node.descriptor.rate);
+    const BitRate capacity = std::max(parent.quote->uplink_capacity / parent.path.wire_overhead, kMinTrackRate);
+    utilization = std::clamp(1 - (spare_rate / capacity), 0.0, 1.0);
+  }
+  const double wait_s =
+      to_seconds(node.descriptor.period) * utilization * (is_source ? kSourceWaitPeriods : kRelayWaitPeriods);
+  if (node.is_base_layer()) return from_seconds(wait_s * kBaseLayerWaitShare);
+  const double congestion = std::max(utilization - kCongestedUtilization, 0.0) / (1 - kCongestedUtilization);
+  return from_seconds(wait_s + (to_seconds(kCongestionDelay) * congestion * congestion));
 }
 
 }  // namespace
@@ -80,6 +98,21 @@ float get_latency_cost(const TreeNode& node, const TreePosition& position) {
   return static_cast<float>(cost);
 }
 
+float get_speed_cost(const SiteState& site, const TreeNode& node, const Neighbor& parent, TreePosition position,
+                     bool is_carried) {
+  if (site.is_large_space()) return 0;  // Most parents send no quotes there, and too many children read each one.
+  // A move risks a chain, and a queue's delay depends on key frames.
+  if (std::ranges::any_of(site.catalog.get_layers(node.track.get_stream()), &TrackDescriptor::is_inter_coded)) return 0;
+  position.arrival_delay += predict_uplink_wait(node, parent, /*is_source=*/position.level == 0, is_carried);
+  const Duration min_delay = get_min_delay(site, node.track.site, node.descriptor).value_or(position.arrival_delay);
+  const auto detour_s = static_cast<float>(std::max(to_seconds(position.arrival_delay - min_delay), 0.0));
+  const float cost = (kSpeedLatencyFactor * get_latency_cost(node, position)) +
+                     (kDetourCostPerSecond * detour_s * std::max(node.descriptor.utility, node.rate_share));
+  const float stream_price = std::max(site.market_price, site.routed_price) * node.get_rate_mbps() / node.rate_share;
+  const float scarcity = stream_price / kScarceStreamPrice;
+  return cost / (1 + (scarcity * scarcity));
+}
+
 float get_scarcity_cost(const TreeNode& node, const Neighbor& parent, bool is_carried) {
   const BitRate rate = std::max(node.descriptor.rate, kMinTrackRate);
   const BitRate spare_rate = parent.get_spare_uplink_rate() - parent.unquoted_rate + (is_carried ? rate : BitRate());
@@ -97,10 +130,15 @@ float get_interruption_cost(const SiteState& site, const TreeNode& node, Duratio
          (kMinChangesPerSecond + site.turnover_per_second);
 }
 
+float get_flicker_cost_share(const TreeNode& node) {
+  return node.track.layer > 0 && !node.descriptor.is_inter_coded ? kFlickerCostShare : 0;
+}
+
 float get_hold_bonus(const SiteState& site, const TreeNode& node) {
   const bool would_wait = node.waits_for_keyframes() && site.turnover_per_second > 0;
   const float keyframe_bonus = would_wait ? static_cast<float>(to_seconds(kKeyframeWait)) * kMinChangesPerSecond : 0;
-  return kHoldBonus + keyframe_bonus + (static_cast<float>(to_seconds(kStartTime)) * site.turnover_per_second);
+  return kHoldBonus + keyframe_bonus + get_flicker_cost_share(node) +
+         (static_cast<float>(to_seconds(kStartTime)) * site.turnover_per_second);
 }
 
 float get_move_cost(const TreeNode& node) {

@@ -31,12 +31,18 @@ float get_lateness_cost(const TreeNode& node, const TreePosition& position);
 // An instant waits for its last frame, so only a track that arrives after the view's farthest stream could costs
 // latency.
 float get_latency_cost(const TreeNode& node, const TreePosition& position);
+// While capacity is ample, a copy should take the fastest path and avoid busy uplinks. This further cost of latency
+// decides only among parents, never a bid, and vanishes as prices rise: the deadline's slack then buys quality.
+float get_speed_cost(const SiteState& site, const TreeNode& node, const Neighbor& parent, TreePosition position,
+                     bool is_carried);
 // The expected price of spare capacity, which a later request may need.
 float get_scarcity_cost(const TreeNode& node, const Neighbor& parent, bool is_carried);
 // The cost of `parent` if the track's source has planned another one.
 float get_deviation_cost(const TreeNode& node, SiteId parent);
 // Of one interruption of the node's frames, spread over the time until the site's demand changes.
 float get_interruption_cost(const SiteState& site, const TreeNode& node, Duration duration);
+// Of a visible drop to a lower layer, as a share of the node's value. Other tracks pay for their own interruptions.
+float get_flicker_cost_share(const TreeNode& node);
 // The share by which a granted copy is worth more than a new one, which would first have to start.
 float get_hold_bonus(const SiteState& site, const TreeNode& node);
 // The least gain for which the node changes its parent. It rises with each change, which ends any cycle.

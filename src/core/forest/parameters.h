@@ -25,11 +25,24 @@ inline constexpr float kTrackUplinkShare = 0.6F;
 inline constexpr float kMaxLatencyShare = 0.5F;
 inline constexpr float kLatenessBidShare = 0.9F;
 
+// Speed, while capacity is ample. See journal/added-latency.md.
+inline constexpr float kSpeedLatencyFactor = 9;   // The multiple of kLatencyCostPerSecond that is added.
+inline constexpr float kDetourCostPerSecond = 5;  // Of a whole stream, beyond its own fastest path.
+// The mean wait on a full uplink, in frame periods. A source's cameras all publish at once.
+inline constexpr double kSourceWaitPeriods = 0.5;
+inline constexpr double kRelayWaitPeriods = 0.3;
+// Above this utilization, a rise in rates may leave a standing backlog. A full uplink counts as kCongestionDelay more.
+inline constexpr double kCongestedUtilization = 0.7;
+inline constexpr Duration kCongestionDelay = 60ms;
+inline constexpr double kBaseLayerWaitShare = 0.2;  // Layer 0 is small, and leaves first from a backlog.
+inline constexpr float kScarceStreamPrice = 0.01F;  // The market price of a whole stream that halves the cost of speed.
+
 // Change.
 inline constexpr float kHoldBonus = 0.08F;     // The least share by which a granted copy is worth more than a new one.
 inline constexpr Duration kStartTime = 300ms;  // For which a new copy takes capacity without being of use.
 inline constexpr float kMoveCost = 0.04F;      // For a whole stream; it doubles with each recent change of parent.
 inline constexpr float kInterCodedMoveCost = 0.25F;  // For an upper layer, which one lost frame interrupts for long.
+inline constexpr float kFlickerCostShare = 0.5F;     // Of an intra-coded upper layer's value, for interrupting it.
 inline constexpr float kMinChangesPerSecond = 1;     // Turns an interruption, which happens once, into a running cost.
 inline constexpr Duration kMinInterruption = 40ms;   // Expected of any displacement, since the other parent may refuse.
 inline constexpr Duration kKeyframeWait = 500ms;     // What an interruption of an inter-coded track lasts longer.

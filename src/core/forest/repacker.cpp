@@ -13,11 +13,20 @@ using namespace forest_parameters;
 
 constexpr Duration kSettleTime = 300ms;  // Until quotes and adverts reflect a new copy.
 constexpr Duration kReviewInterval = 100ms;
+// A move for speed alone is certain at this gain for a whole stream, and less likely in proportion below it.
+constexpr float kCertainSpeedGain = 0.5F;
+constexpr float kMinSpeedMoveProbability = 0.2F;  // For each review.
+// For a whole stream. A move for speed displaces only prefetches, and ends after a few changes of parent.
+constexpr float kMaxSpeedMoveBid = 4 * kPrefetchShare;
+constexpr float kMaxSpeedMoveExcessCount = 1;
+// One outage raises the loss ratio above this for less time.
+constexpr double kMinSteadyLossRatio = 0.02;
+constexpr Duration kMinSteadyLossTime = 2s;
 
-// Comparable with Candidate::overhead_cost.
-float get_present_cost(const SiteState& site, const TreeNode& node, const ParentRequest& request) {
+// Comparable with Candidate::overhead_cost, less its speed_cost.
+float get_present_cost(const SiteState& site, const TreeNode& node, const ParentRequest& request,
+                       const TreePosition& position) {
   const Neighbor& parent = site.neighbors.at(request.parent);
-  const TreePosition position = predict_position(site, node.descriptor, parent, request.answer.position);
   // Candidates have only predicted delays, so the measured one counts only once it is about to miss the deadline.
   TreePosition measured_position = position;
   if (node.position.arrival_delay + (2 * kDelayResolution) > node.demand.deadline_delay)
@@ -30,7 +39,7 @@ float get_present_cost(const SiteState& site, const TreeNode& node, const Parent
 float get_rejoin_cost(const SiteState& site, const TreeNode& node, const Candidate& candidate) {
   const Duration lateness = node.position.arrival_delay + candidate.round_trip_time - node.demand.target_delay;
   const Duration keyframe_wait = node.descriptor.is_inter_coded ? kKeyframeWait : Duration();
-  return get_move_cost(node) +
+  return get_move_cost(node) + (get_flicker_cost_share(node) * node.demand.value) +
          get_interruption_cost(site, node, std::max(lateness, Duration()) + kMinInterruption + keyframe_wait);
 }
 
@@ -60,6 +69,26 @@ bool merges_copies(const Candidate& candidate) {
   return candidate.is_transit && candidate.frees_source_copy;
 }
 
+bool detect_steady_loss(TimePoint now, TreeNode& node) {
+  LossHistory& losses = node.losses;
+  const bool has_loss = node.subscription.get_meter().get_loss_ratio() > kMinSteadyLossRatio;
+  losses.start_time = has_loss ? std::min(losses.start_time, now) : kNever;
+  if (now - losses.start_time < kMinSteadyLossTime) return false;
+  losses.lossy_parent = node.subscription.get_request()->parent;
+  return true;
+}
+
+bool may_move_for_speed(const TreeNode& node, const Candidate& candidate, float displaced_value) {
+  return displaced_value <= kMaxSpeedMoveBid * node.rate_share && candidate.site != node.losses.lossy_parent &&
+         node.changes.count_excess_changes() <= kMaxSpeedMoveExcessCount;
+}
+
+// All children read the same quotes. If they moved at once, they would overload the faster parent and all return.
+bool draw_speed_move(RequestIssuer& issuer, const TreeNode& node, float gain) {
+  const float probability = gain / (kCertainSpeedGain * std::max(node.descriptor.utility, node.rate_share));
+  return issuer.draw_retry_jitter() < std::max(probability, kMinSpeedMoveProbability);
+}
+
 void begin_move(const SiteState& site, RequestIssuer& issuer, TimePoint now, TreeNode& node, const Candidate& parent,
                 float max_bid) {
   ParentRequest move = make_parent_request(site, issuer, now, node, parent);
@@ -84,12 +113,17 @@ void review_parent(const SiteState& site, RequestIssuer& issuer, TimePoint now, 
   node.search.attempt_count = 0;
   if (node.demand.is_speculative) return;
 
-  const float present_cost = get_present_cost(site, node, request);
+  const Neighbor& parent = site.neighbors.at(request.parent);
+  const TreePosition position = predict_position(site, node.descriptor, parent, request.answer.position);
+  const float speed_cost = get_speed_cost(site, node, parent, position, true);
+  const float present_cost = get_present_cost(site, node, request, position);
   const float loss_cost = node.demand.value * static_cast<float>(node.subscription.get_meter().get_loss_ratio());
   const float saving = present_cost + loss_cost + request.answer.cost.get_value() - get_move_cost(node);
+  const bool is_lossy = detect_steady_loss(now, node);
   const std::vector<Candidate> candidates = find_candidates(site, now, node);
   const Candidate* best = nullptr;
   float best_cost = saving;
+  float speed_gain = 0;  // The part of the best candidate's gain.
   for (const Candidate& candidate : candidates) {
     if (candidate.site == request.parent || !has_level_between(node, candidate.parent_position.level)) continue;
     record_fallback(site, node, candidate);
@@ -101,13 +135,19 @@ void review_parent(const SiteState& site, RequestIssuer& issuer, TimePoint now, 
     const float move_discount = candidate.frees_source_copy && node.waits_for_keyframes()
                                     ? get_move_cost(node) * (1 - (kMoveCost / kInterCodedMoveCost))
                                     : 0;
-    const float cost = displaced_value + candidate.overhead_cost - move_discount;
-    if (cost < best_cost) std::tie(best, best_cost) = std::pair(&candidate, cost);
+    float speed_saving = speed_cost - candidate.speed_cost;
+    if (speed_saving > 0 ? !may_move_for_speed(node, candidate, displaced_value) : is_lossy) speed_saving = 0;
+    const float cost =
+        displaced_value + (candidate.overhead_cost - candidate.speed_cost) - speed_saving - move_discount;
+    if (cost < best_cost) std::tie(best, best_cost, speed_gain) = std::tuple(&candidate, cost, speed_saving);
   }
-  if (best != nullptr && issuer.has_budget(now) && site.optional_downlink_rate >= node.descriptor.rate)
-    begin_move(
-        site, issuer, now, node, *best,
-        best->frees_source_copy || is_bypass(site, node, request, *best) ? node.surplus : saving - best->overhead_cost);
+  if (best == nullptr || !issuer.has_budget(now) || site.optional_downlink_rate < node.descriptor.rate) return;
+  const float gain = saving - best_cost;
+  if (gain <= speed_gain && !draw_speed_move(issuer, node, gain)) return;
+  const float max_bid = std::max(saving - (best->overhead_cost - best->speed_cost),
+                                 speed_gain > 0 ? kMaxSpeedMoveBid * node.rate_share : 0);
+  begin_move(site, issuer, now, node, *best,
+             best->frees_source_copy || is_bypass(site, node, request, *best) ? node.surplus : max_bid);
 }
 
 }  // namespace viewcast

@@ -141,6 +141,9 @@ void choose_preferred_neighbors(SiteState& site) {
     if (neighbor.is_preferred && neighbor.quote) prices.push_back(neighbor.quote->uplink_price.get_value());
   }
   std::ranges::sort(prices);
+  site.routed_price = 0;
+  for (const SiteId id : site.preferred_neighbors)
+    site.routed_price += site.neighbors.at(id).routing.price / static_cast<float>(site.preferred_neighbors.size());
   site.market_price = prices.empty() ? 0 : prices[(prices.size() - 1) / 2];
 }
 

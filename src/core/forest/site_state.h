@@ -4,7 +4,7 @@
 //
 //   Forest          the inputs of forest.h, and the results of the parts that only read
 //   inbox           what the neighbours' messages say
-//   routes          routes, preferred_neighbors, advert_receivers and market_price
+//   routes          routes, preferred_neighbors, advert_receivers, market_price and routed_price
 //   LocalDemand     the nodes' local consumers, and turnover_per_second
 //   subscriber      the nodes' subscriptions, and the downlink
 //   UplinkAuction   the verdicts on child requests, the uplink and the links
@@ -120,6 +120,7 @@ struct SiteState {
   Resource downlink;
   BitRate optional_downlink_rate;  // What is left for second copies and older cached frames.
   float market_price = 0;          // The median of the preferred neighbours' uplink prices.
+  float routed_price = 0;          // The mean of their NeighborRouting::price.
   float turnover_per_second = 0;   // The share of the viewers' weight that moves to other streams, smoothed.
 
   std::map<SiteId, TimePoint> capture_times;  // Of the newest frame from each source.

@@ -73,6 +73,12 @@ struct ParentReview {
   float upstream_fallback_bid = kInfiniteCost;  // and at the best one that does not descend from the present parent.
 };
 
+// Steady loss overrides speed in the choice of a parent.
+struct LossHistory {
+  TimePoint start_time = kNever;        // Since when the present parent loses frames.
+  SiteId lossy_parent = SiteId::kNone;  // The last one that did so for long.
+};
+
 struct TreeNode {
   TrackId track;
   TrackDescriptor descriptor;  // From the catalog. Its rate is 0 while the source has not described the track.
@@ -95,6 +101,7 @@ struct TreeNode {
   JoinSearch search;
   ParentReview review;
   ChangeHistory changes;
+  LossHistory losses;
 
   std::vector<ChildRequest> child_requests;
 

@@ -370,8 +370,11 @@ LayerWait StreamBuffer::get_layer_wait() const {
       return {.limit = grant_limit};
     }
     if (is_resuming) return {.limit = kNever};
-    // A frame of which no packet precedes a later frame has usually been dropped by its sender.
+    // A frame of which no packet precedes a later frame has usually been dropped by its sender. After a move to a
+    // faster path it may still be on the old one, whose latency the smoothed value remembers.
     const bool is_overtaken = track.get_newest_capture_time() > head.capture_time - (get_period() / 2);
+    if (is_overtaken && !track.has_dependent_frames())
+      return {.limit = head.capture_time + track.get_latency() + (get_period() / 2)};
     if (is_overtaken && !track.has_intact_chain()) return {};
     // Senders withhold undecodable frames, so only layer 0 tells whether a silent layer has a key frame on its way.
     if (track.awaits_keyframe() && (head.dependent_layer_mask >> layer & 1U) != 0) return {};

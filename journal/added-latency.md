@@ -1,0 +1,109 @@
+# The latency beyond the fastest path
+
+## Problem
+
+`dancer_day` has ample capacity on average, yet its instants came 27 ms after their floor at the median, and 108 ms at the 99th
+percentile. `ensemble_day` scored 0.94 with over 500 layer drops a minute in the testbed, and 0.99 with 107 in the simulator.
+
+A temporary trace logged each frame's sender and arrival at each gateway. It divides an instant's added latency among the
+spread of its rigs' phases, the detour of its last frame, that frame's queues, and the last hop. Unless stated, figures are
+simulated, from one run of 16 to 21 s of generator seed 501. Seeds 501 to 504 were used for tuning.
+
+## Roofline
+
+An instant of `dancer_day` cannot be faster than the sum of these, at the median:
+
+| part | ms |
+| --- | --- |
+| The spread of the rigs' phases, since latency counts from the earliest capture | 4 to 7 |
+| A site's 6 to 9 streams of one source, at 200 Mbps | 4 to 7 |
+| Waiting for the other sites' copies, half of the rest of the source's burst | 3 to 8 |
+| Jitter, and the hops inside both studios | 2 |
+
+That is 13 to 24 ms by seed, so the target of 13 needs favourable phases. Only the third row depends on the trees.
+
+## What the trace showed
+
+| | spread | detour | queues | last hop |
+| --- | --- | --- | --- | --- |
+| `dancer_day`, median | 5 | 2 | 15 | 0 |
+| `dancer_day`, 99th percentile | 7 | 89 | 16 | 6 |
+| The same in the testbed, median | 6 | 4 | 20 | 3 |
+
+- **The tail was detours.** A join took the nearest holder, for its short round trip. A move cost as much as 50 ms of latency, so
+  the copy stayed there.
+- **Nearly every layer drop was one lost packet.** Its retransmission came a round trip later, when playout had gone on.
+- **An uplink had no price until it was full.** In `ensemble_day`, three sources kept backlogs of 100 to 160 ms for seconds after a
+  rise in rates or a takeover, while four uplinks were half idle.
+
+## The gap between the testbed and the simulator
+
+Two things multiply. A standing backlog makes frames arrive just before their deadline, with 4.5 ms left for the last hop.
+The simulator's processes take no time, so those frames were in time. On a shared machine, late wakeups extend each gateway's
+turn interval from 2 to 7 ms, and the viewer releases its instant earlier for fear of its own late wakeup. In the testbed, two
+thirds of the drops were layers that reached the viewer's gateway within about 25 ms of the deadline, and missed their instant.
+
+`simulate --wakeup-delay-ms` gives every process the host model. `ensemble_day` before the changes below:
+
+| | added latency p50 | layer drops a minute | of which missed near the deadline |
+| --- | --- | --- | --- |
+| simulator | 43 | 62 | 8 |
+| with a wakeup delay of 0.5 ms | 57 | 98 | 32 |
+| with 1 ms | 60 | 142 | 76 |
+| testbed, 8 cores of a loaded machine | 58 | 169 | 114 |
+
+Other testbed runs on those cores had 231 and 732 drops, when the emulator's lateness was 3.3 and 3.9 ms at the 99th percentile.
+The result depends that steeply on the host. The option does not model processes that compete for the same cores in bursts.
+
+## Each change
+
+`dancer_day`; each row adds to the one above.
+
+| change | p50 | p99 | layer drops |
+| --- | --- | --- | --- |
+| Before | 20.4 | 126 | 20 |
+| Parity on an idle uplink, below 95% utilization | 20.5 | 134 | 9 |
+| A request's preferred delay is its viewers' earliest, not their mean; no lead for priority | 20.9 | 127 | 10 |
+| Four times the latency cost, and a cost for any detour | 19.4 | 101 | 18 |
+| The wait on the parent's uplink counts as latency | 17.6 | 60 | 10 |
+| The same over 21 s | 18.6 | 59 | 11 |
+| A steep cost above 70% utilization, and moves after a random wait | 19.0 | 58 | 6 |
+| Parity up to full utilization, since prefetches fill an uplink | 19.4 | 57 | 3 |
+| The same over 18 s, with the lead for priority again | 19.0 | 58 | 4 |
+| A short backlog leaves by preferred time, peer after peer | 17.9 | 58 | 3 |
+| Layer 0 has no precedence in such a backlog | 17.3 | 55 | 4 |
+| Ten times the latency cost | 16.7 | 54 | 2 |
+
+Without the random wait, the children of a source move in herds: 18.2, 98 and 16 on this seed, and 26.7, 108 and 31 on seed 502.
+On `ensemble_day` with a wakeup delay of 0.5 ms, the changes up to the ninth row took 98 drops to 45.
+
+**The turn interval** matters only on real processes. One testbed run of 16 s each, on a loaded machine:
+
+| interval | p50 | p99 | layer drops | cores of all gateways |
+| --- | --- | --- | --- | --- |
+| 2 ms, extended on late wakeups | 37 | 146 | 40 | 2.0 |
+| 2 ms | 36 | 179 | 82 | 2.5 |
+| 1 ms | 29 | 114 | 21 | 2.9 |
+| 0.5 ms | 24 | 72 | 6 | 2.9 |
+
+A loop that is under 40% busy now uses 0.5 ms, and one that is 60% busy the old 2 ms, so a gateway's capacity is unchanged.
+
+## What failed
+
+- **The speed cost under scarcity** cost `studio_day` and `studio_day_scalable` 1.1 points each. It now fades with the space's price.
+  Fading it with each parent's own price still cost 1.3 points, probably because that favours the expensive parents.
+- **Unlimited moves for speed** kept 6 of 80 random forests from coming to rest, and moved an audience's planned trees. They now
+  displace only prefetches, end after a few changes, and are off in large spaces.
+- **Speed kept a stream on a fast relay that lost frames**, and a stored fault schedule failed. Streams with an inter-coded layer now have no speed cost,
+  and 2 s of steady loss override it. Letting any recent loss or any price at the parent override it cost 2 ms, and 15 ms at the 99th percentile.
+- **Spare parity behind a policer** used the tokens of the next frames, and another stored schedule failed. Such an uplink now gets only the
+  parity that it got before.
+- **Removing the lead for priority alone** gained nothing. The plan starts each path so that all paths finish together, which
+  interleaves the peers anyway.
+- **A larger wait at the source** (1.2 periods) made trees deeper: 24 instead of 20 ms on seed 502.
+- **Draining a backlog in 0.7 instead of 2 s, with 4% of margin afterwards,** took `ensemble_day` from 36 to 31 drops, within the noise,
+  and cost `studio_day_scalable` 0.9 points. Wider margins in the send order gained nothing.
+- **Routing `dancer_day`'s layers** gave 28 and 106 ms, or 23 and 135 with latency costs in the planner. It weighs latency by a copy's
+  value, but an instant waits for its lowest rank too.
+- **`studio_day`** spends 60 ms in queues and 20 in detours, on uplinks that are full. Three times the planner's latency cost, and the
+  same cost for queueing, took its median from 85 to 71 ms for one point of quality. That was not kept.
