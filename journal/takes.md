@@ -70,3 +70,9 @@ That take, repeated to an hour (6.9 GB), with its pages dropped from the kernel'
 
 Slow motion that keeps the pitch, copying the parts automatically, a systemd unit for the recorder, and H.264 streams in the page or
 the MP4 file.
+
+## What a rehearsal by a non-author found
+
+Merging a merged take dropped its list of gaps. An idle status omitted a site whose recorder had died. Labels with accents were refused,
+which over OSC meant no take. A silent track counted as unverified from its last message instead of its last idle report. All are fixed.
+Using the index for every export had also hidden all streams behind a damaged first chunk, which a known-issue case caught.

@@ -56,7 +56,12 @@ void test("three studios record takes, which merge, play and export", async (con
   const space = new TakeSpace(context);
   const url = await space.run.waitForUrl();
   const getPath = (name: string) => `${space.directory}/${name}`;
-  const recorders = new Map(SITE_NAMES.map((site) => [site, space.startRecorder(site)]));
+  for (const site of ["away", "home"]) space.startRecorder(site);
+  await waitUntil("the status names the site without a recorder", async () => {
+    const { exitCode, output } = await space.runTakeCommand("away", "status");
+    return exitCode === 1 && output.includes("far: no recorder answers");
+  });
+  const farRecorder = space.startRecorder("far");
   writeFileSync(getPath("tone"), makeTone(TONE_HZ));
   space.startCommand("audio", "send", "--input=tone", "--channels=1", ...space.listOptions("far", "voice"));
   await space.waitForStatus("idle");
@@ -98,7 +103,7 @@ void test("three studios record takes, which merge, play and export", async (con
   await context.test("a take states a recorder's crash, and leaves out what was off the air", async () => {
     const name = getTakeName(await space.runTakeCommand("away", "start"));
     await sleep(2000);
-    recorders.get("far")?.kill("SIGKILL");
+    farRecorder.kill("SIGKILL");
     assert.equal((await space.runCommand("air", "off", url)).exitCode, 0);
     const offSeconds = Date.now() / 1000;
     await sleep(1500);
@@ -138,7 +143,7 @@ void test("three studios record takes, which merge, play and export", async (con
       "first.mcap",
       "out.mp4",
       "--stage=far",
-      "--start-s=5",
+      "--start-s=0:05",
       "--duration-s=2",
       "--size=320x180",
     );

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include <charconv>
 #include <csignal>
 #include <numbers>
 
@@ -160,6 +161,18 @@ const CommandRegistration kReplayRegistration([](CLI::App& application) {
   });
 });
 
+// Converts a time as the take page shows it to seconds, and leaves any other text.
+std::string convert_minutes(const std::string& text) {
+  const size_t separator = text.find(':');
+  unsigned minutes = 0;
+  double seconds = 0;
+  const bool is_valid = separator != std::string::npos &&
+                        std::from_chars(text.data(), &text[separator], minutes).ptr == &text[separator] &&
+                        std::from_chars(&text[separator + 1], &text[text.size()], seconds).ptr == &text[text.size()] &&
+                        seconds >= 0 && seconds < 60;
+  return is_valid ? std::to_string((60.0 * minutes) + seconds) : text;
+}
+
 const CommandRegistration kExportRegistration([](CLI::App& application) {
   auto options = std::make_shared<recording::ExportOptions>();
   CLI::App* command =
@@ -170,7 +183,8 @@ const CommandRegistration kExportRegistration([](CLI::App& application) {
                    "NAME.mp4, NAME.wav, or a new or empty directory for PLY and WAV files")
       ->required();
   command->add_option("--stream", options->streams, "SITE/INDEX of each stream; by default all");
-  command->add_option("--start-s", options->start_seconds, "Skip this much of the recording")
+  command->add_option("--start-s", options->start_seconds, "Skip this much of the recording; also as M:SS")
+      ->transform(convert_minutes)
       ->check(CLI::Range(0.0, 1e9));
   command->add_option("--duration-s", options->duration_seconds, "Stop after this long")->check(CLI::Range(0.001, 1e9));
   command->add_flag("--layout-only", options->is_layout_only, "Write no point clouds and no audio");

@@ -164,6 +164,7 @@ bool export_recording(const ExportOptions& options) {
     is_written = write_video(source, output);
   } else {
     is_written = is_audio ? write_audio(source, output, {}) : write_directory(source);
+    if (is_audio && exists(output)) write_log_line("wrote the sum of the audio tracks to {}", output.string());
   }
   return source.check_chunks() && is_written;
 }

@@ -5,6 +5,9 @@
 namespace viewcast::recording {
 
 std::ifstream open_recording(const std::filesystem::path& file) {
+  if (is_directory(file))
+    throw InputError(
+        fmt::format("{}: is a directory; `viewcast take merge` makes one file of a take's parts", file.string()));
   std::ifstream input(file, std::ios::binary);
   if (!input) throw InputError(fmt::format("{}: {}", file.string(), std::generic_category().message(errno)));
   return input;

@@ -36,7 +36,7 @@ const char* get_gap_kind_name(GapKind kind);
 struct SourceAccount {
   std::string name;
   uint64_t item_count = 0;
-  TimePoint last_item_time;  // The start of the recording without an item.
+  TimePoint last_item_time;  // At first the start of the recording. A track's idle report advances it too.
   std::vector<Gap> gaps;
   uint64_t unlisted_gap_count = 0;
 };

@@ -41,7 +41,8 @@ class TrackCompleteness {
   // Call it once, after stop_recording.
   void append_verdict(const Tolerances& tolerances, Verdict& verdict);
   void append_accounts(std::vector<SourceAccount>& accounts) const {
-    for (const auto& [name, track] : tracks_) accounts.push_back(track.report.make_account(name));
+    for (const auto& [name, track] : tracks_)
+      accounts.emplace_back(track.report.make_account(name)).last_item_time = track.verified_time;
   }
 
  private:

@@ -60,6 +60,7 @@ struct InputFile {
     Cursor probe(path, false);
     for (Cursor* cursor : {&probe, &frames})
       cursor->reader.set_document_handler(recording::kPartTopic, [this](std::string_view text) { report_text = text; });
+    frames.reader.set_document_handler(recording::kTakeTopic, [this](std::string_view text) { take_text = text; });
     // If the first chunk is damaged, a later one has the report.
     while (probe.reader.read_frame() && report_text.empty() && probe.reader.get_damage_count() > 0) continue;
     if (!report_text.empty()) first_report = parse_part_report(report_text, path);
@@ -70,6 +71,7 @@ struct InputFile {
   Cursor messages;
   std::optional<PartReport> first_report;  // Empty for a file of `viewcast record`.
   std::string report_text;                 // The last that was read.
+  std::string take_text;                   // The report of a file that is itself a merged take.
   Duration offset{};
 };
 
@@ -201,6 +203,7 @@ class TakeMerger {
     }
     TakeReport report = make_take_report(parts, to_time(times_.start_time_ns), to_time(times_.end_time_ns));
     for (const InputFile& file : files_) {
+      if (!file.take_text.empty()) append_take_report(file.take_text, file.path, report);
       std::vector<recording::LogTimeRange> ranges = file.frames.damaged_ranges;
       if (!file.first_report && ranges.empty() && file.frames.reader.get_damage_count() > 0)
         ranges.push_back({file.frames.previous_time_ns, UINT64_MAX});

@@ -20,17 +20,19 @@ int64_t to_unix_us(TimePoint time) {
   return time.time_since_epoch().count();
 }
 
+json format_gap_fields(const Gap& gap) {
+  return {{"kind", get_gap_kind_name(gap.kind)},
+          {"start_us", to_unix_us(gap.start_time)},
+          {"end_us", to_unix_us(gap.end_time)},
+          {"count", gap.sequence_count},
+          {"cause", gap.cause}};
+}
+
 json format_accounts(const std::vector<SourceAccount>& accounts) {
   json::array_t entries;
   for (const SourceAccount& account : accounts) {
     json::array_t gaps;
-    for (const Gap& gap : account.gaps) {
-      gaps.push_back({{"kind", get_gap_kind_name(gap.kind)},
-                      {"start_us", to_unix_us(gap.start_time)},
-                      {"end_us", to_unix_us(gap.end_time)},
-                      {"count", gap.sequence_count},
-                      {"cause", gap.cause}});
-    }
+    std::ranges::transform(account.gaps, std::back_inserter(gaps), format_gap_fields);
     entries.push_back({{"name", account.name},
                        {"count", account.item_count},
                        {"last_us", to_unix_us(account.last_item_time)},
@@ -67,6 +69,14 @@ GapKind read_gap_kind(const JsonField& field) {
   field.reject_value("a kind of gap");
 }
 
+Gap read_gap(const JsonField& gap) {
+  return {.kind = read_gap_kind(gap.get_member("kind")),
+          .start_time = read_time(gap.get_member("start_us")),
+          .end_time = read_time(gap.get_member("end_us")),
+          .sequence_count = read_count(gap.get_member("count")),
+          .cause = read_text(gap.get_member("cause"))};
+}
+
 std::vector<SourceAccount> read_accounts(const JsonField& field) {
   std::vector<SourceAccount> accounts;
   for (const JsonField& entry : field.get_elements(0, SIZE_MAX)) {
@@ -76,11 +86,7 @@ std::vector<SourceAccount> read_accounts(const JsonField& field) {
                                             .last_item_time = read_time(entry.get_member("last_us")),
                                             .unlisted_gap_count = read_count(entry.get_member("unlisted_gap_count"))});
     for (const JsonField& gap : entry.get_member("gaps").get_elements(0, SIZE_MAX)) {
-      account.gaps.push_back({.kind = read_gap_kind(gap.get_member("kind")),
-                              .start_time = read_time(gap.get_member("start_us")),
-                              .end_time = read_time(gap.get_member("end_us")),
-                              .sequence_count = read_count(gap.get_member("count")),
-                              .cause = read_text(gap.get_member("cause"))});
+      account.gaps.push_back(read_gap(gap));
     }
   }
   return accounts;
@@ -142,14 +148,24 @@ PartReport parse_part_report(std::string_view text, const std::string& file_name
   return report;
 }
 
+void append_take_report(std::string_view text, const std::string& file_name, TakeReport& report) {
+  const json value = parse_json(text, file_name);
+  JsonField::Document document{.file_name = file_name};
+  const JsonField root(value, "take", document);
+  const std::string take_name = read_text(root.get_member("take"));
+  if (!take_name.empty()) report.take_name = take_name;
+  for (const JsonField& gap : root.get_member("gaps").get_elements(0, SIZE_MAX))
+    report.gaps.push_back({read_text(gap.get_member("source")), read_gap(gap)});
+  for (const JsonField& note : root.get_member("notes").get_elements(0, SIZE_MAX))
+    report.notes.push_back(read_text(note));
+}
+
 std::string format_take_report(const TakeReport& report) {
   json::array_t gaps;
   for (const TakeGap& entry : report.gaps) {
-    gaps.push_back({{"source", entry.source_name},
-                    {"kind", get_gap_kind_name(entry.gap.kind)},
-                    {"start_us", to_unix_us(entry.gap.start_time)},
-                    {"end_us", to_unix_us(entry.gap.end_time)},
-                    {"text", report.format_gap(entry)}});
+    json& fields = gaps.emplace_back(format_gap_fields(entry.gap));
+    fields["source"] = entry.source_name;
+    fields["text"] = report.format_gap(entry);
   }
   return json{
       {"take", report.take_name}, {"is_complete", report.is_complete()}, {"gaps", gaps}, {"notes", report.notes}}

@@ -58,5 +58,7 @@ struct TakeReport {
 // `parts` are the last reports of the files of one take. The times are those of their first and last frame or message.
 TakeReport make_take_report(std::span<const PartReport> parts, TimePoint first_item_time, TimePoint last_item_time);
 std::string format_take_report(const TakeReport& report);
+// Adds the name, gaps and notes of a result of format_take_report. Throws InputError.
+void append_take_report(std::string_view text, const std::string& file_name, TakeReport& report);
 
 }  // namespace viewcast::takes

@@ -32,9 +32,8 @@ void create_writable_directory(const std::filesystem::path& directory) {
   }
 }
 
-bool has_ended(const PartRecorder& part) {
-  const PartPhase phase = part.get_status().phase;
-  return phase == PartPhase::kFinished || phase == PartPhase::kFailed;
+bool has_ended(const PartStatus& status) {
+  return status.phase == PartPhase::kFinished || status.phase == PartPhase::kFailed;
 }
 
 class StudioRecorder {
@@ -43,6 +42,8 @@ class StudioRecorder {
       : settings_{connection.viewer, check_track_credential(connection.track_credential_path, kStatusTrackName),
                   directory},
         subscriber_(create_subscriber(connection.viewer, list_control_track_names())),
+        layout_options_{.connection = connection.viewer},
+        layout_source_(layout_options_, read_process_clock()),
         publisher_(create_publisher(connection)),
         subscriber_log_(connection.viewer),
         publisher_log_({connection.viewer.gateway_addresses, connection.track_credential_path}) {
@@ -75,6 +76,11 @@ class StudioRecorder {
     for (const std::string& name : subscriber_.list_unreachable_sites().value_or(std::vector<std::string>())) {
       if (!name.empty()) space.site_names.insert(name);
     }
+    layout_source_.take_captures();
+    for (const StreamId stream : layout_source_.list_known_streams()) {
+      const std::string& name = layout_source_.get_stream_name(stream);
+      space.site_names.emplace(name.substr(0, name.find('/')));
+    }
     return space;
   }
 
@@ -84,7 +90,8 @@ class StudioRecorder {
       take_name_.reset();
     }
     // The last part supplies the status.
-    parts_.remove_if([this](const PartRecorder& part) { return &part != &parts_.back() && has_ended(part); });
+    parts_.remove_if(
+        [this](const PartRecorder& part) { return &part != &parts_.back() && has_ended(part.get_status()); });
     const std::optional<std::string>& name = cues_.get_take_name();
     if (take_name_ || !name || parts_.size() == kMaxRunningPartCount) return;
     take_name_ = name;
@@ -93,7 +100,7 @@ class StudioRecorder {
 
   void publish_status() {
     const TimePoint now{Duration(publisher_.get_time_us())};
-    const PartStatus status = parts_.empty() ? PartStatus() : parts_.back().get_status();
+    PartStatus status = parts_.empty() ? PartStatus() : parts_.back().get_status();
     const std::string text = describe_status(status);
     if (std::exchange(logged_text_, text) != text) {
       write_log_line("{}", text);
@@ -101,7 +108,13 @@ class StudioRecorder {
       return;
     }
     status_time_ = now + kRecorderStatusInterval;
-    if (take_name_) parts_.back().update_space(read_space());
+    const SpaceState space = read_space();
+    if (take_name_) parts_.back().update_space(space);
+    if (status.phase == PartPhase::kIdle || has_ended(status)) {
+      std::set<std::string> site_names = space.site_names;
+      site_names.insert(status.site_names.begin(), status.site_names.end());
+      status.site_names.assign(site_names.begin(), site_names.end());
+    }
     const std::string message = format_take_message({.cue = cues_.make_cue(now), .status = status});
     try {
       publisher_.publish_message(message.data(), message.size(), now.time_since_epoch().count());
@@ -114,6 +127,8 @@ class StudioRecorder {
 
   PartRecorder::Settings settings_;
   TrackClient subscriber_;
+  recording::RecordOptions layout_options_;
+  recording::StreamRecorder layout_source_;  // It has no streams, and only lists the cameras.
   TrackClient publisher_;
   ConnectionLog subscriber_log_;
   ConnectionLog publisher_log_;

@@ -49,14 +49,18 @@ PartStatus read_status(const JsonField& part) {
 }  // namespace
 
 std::string make_take_name(std::string_view label) {
-  const std::string time_text = fmt::format("{:%Y%m%d-%H%M%S}", fmt::gmtime(std::time(nullptr)));
-  std::string name = label.empty() ? time_text : fmt::format("{}-{}", time_text, label);
-  std::ranges::replace(name, ' ', '-');
-  if (!is_valid_name(name)) {
-    throw InputError(
-        fmt::format("the take's label is {:?}, expected at most {} ASCII letters, digits, spaces, '-', '_' or '.'",
-                    label, kMaxNameLength - time_text.size() - 1));
+  if (label.find('/') != std::string_view::npos)
+    throw InputError(fmt::format("the take's label is {:?}, expected one without '/'", label));
+  // For U+00C0 to U+00FF, whose UTF-8 has the first byte 0xC3.
+  constexpr std::string_view kBaseLetters = "AAAAAAACEEEEIIIIDNOOOOO-OUUUUYTsaaaaaaaceeeeiiiidnooooo-ouuuuyty";
+  std::string name = fmt::format("{:%Y%m%d-%H%M%S}-", fmt::gmtime(std::time(nullptr)));
+  for (size_t index = 0; index < label.size() && name.size() < kMaxNameLength; ++index) {
+    char character = label[index];
+    if (character == '\xC3' && ++index < label.size()) character = kBaseLetters[label[index] & 0x3F];
+    if (!is_valid_name(std::string{'a', character})) character = '-';
+    if (character != '-' || name.back() != '-') name += character;
   }
+  if (name.back() == '-') name.pop_back();
   return name;
 }
 

@@ -21,7 +21,8 @@ inline constexpr std::array kCueTrackNames{"take", "page-take", "cues"};
 // A take omits these. Their publishers come and go, and only carry commands and statuses.
 inline constexpr std::array kOmittedTrackPatterns{"*/recorder", "*/take", "*/page-take", "*/page-music"};
 
-// The time in UTC as YYYYMMDD-HHMMSS, then `label` with hyphens for its spaces. Throws InputError.
+// The time in UTC as YYYYMMDD-HHMMSS, then `label` without accents, with hyphens for what a name cannot have, and cut
+// to a name's length. Throws InputError for a label with a slash.
 std::string make_take_name(std::string_view label);
 // An empty take_name stops the take.
 std::string format_take_cue(const std::optional<std::string>& take_name);

@@ -66,7 +66,7 @@ void add_part_gaps(TakeReport& take, const Part& part, TimePoint next_time) {
     if (!report.stop_time) add_unverified_gap(take, report.site_name, end_time, next_time, "its recorder was stopped");
     return;
   }
-  constexpr const char* kCause = "the file ends early";
+  constexpr const char* kCause = "the file ends early, as when its recorder crashes";
   for (const SourceAccount& source : report.sources)
     add_unverified_gap(take, source.name, source.last_item_time, next_time, kCause);
   if (report.sources.empty()) add_unverified_gap(take, report.site_name, report.join_time, next_time, kCause);

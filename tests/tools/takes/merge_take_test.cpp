@@ -129,6 +129,15 @@ TEST_F(MergeTakeTest, ACrashCostsTheTimeFromTheLastChunkToTheNextPart) {
   EXPECT_THAT(gap_texts, ElementsAre(HasSubstr("nyc/0: unverified from 2.00 to 7.00 s (the file ends early")));
 }
 
+TEST_F(MergeTakeTest, AMergedTakeKeepsItsGapsWhenItIsMergedAgain) {
+  write_part({"nyc"});
+  EXPECT_FALSE(merge_parts());
+  const std::vector<std::string> expected_texts = gap_texts;
+  options = {.inputs = {options.output_file}, .output_file = directory.get_path() / "again.mcap"};
+  EXPECT_FALSE(merge_parts());
+  EXPECT_EQ(gap_texts, expected_texts);
+}
+
 TEST_F(MergeTakeTest, ADamagedChunkIsAGapAndCostsNoOther) {
   write_part({"lon"});
   write_part({"nyc"});

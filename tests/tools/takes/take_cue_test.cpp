@@ -14,7 +14,9 @@ TakeMessage parse_text(std::string_view text) {
 TEST(TakeCueTest, ANameIsTheTimeAndTheLabel) {
   EXPECT_THAT(make_take_name("act 2"), testing::MatchesRegex("[0-9]{8}-[0-9]{6}-act-2"));
   EXPECT_THROW(make_take_name("../up"), InputError);
-  EXPECT_THROW(make_take_name(std::string(48, 'a')), InputError);
+  EXPECT_EQ(make_take_name("\u00c9t\u00e9: Anna's solo (2)").substr(15), "-Ete-Anna-s-solo-2");
+  EXPECT_EQ(make_take_name("\u821e\xC3").size(), 15);
+  EXPECT_EQ(make_take_name(std::string(480, 'a')).size(), 63);
 }
 
 TEST(TakeCueTest, OnlyAValidNameOrNullIsACue) {
