@@ -86,6 +86,7 @@ internal static unsafe partial class Native
         public float fov_radians;
         public nuint max_stream_count;
         public uint resolution_pixels;
+        public double aspect_ratio;
     }
 
     internal struct viewcast_camera_layout

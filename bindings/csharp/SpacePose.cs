@@ -31,8 +31,10 @@ public readonly struct ViewCone
         float diagonal = new Vector2(widthPixels, height).Length();
         FovRadians = 2 * MathF.Atan(MathF.Tan(verticalFovDegrees * MathF.PI / 360) * diagonal / height);
         ResolutionPixels = (int)diagonal;
+        AspectRatio = Math.Clamp(widthPixels / height, 0.01, 100);
     }
 
     public float FovRadians { get; }
     public int ResolutionPixels { get; }
+    public double AspectRatio { get; }
 }

@@ -49,7 +49,8 @@ public sealed unsafe class Viewer : IDisposable
         CheckResult(viewcast_viewer_set_ranking(_handle, arena.EncodeTexts(streams), (nuint)streams.Length));
     }
 
-    public void SetPose(SpacePose pose, float fovRadians, int maxStreamCount, int resolutionPixels = 0)
+    public void SetPose(SpacePose pose, float fovRadians, int maxStreamCount, int resolutionPixels = 0,
+        double aspectRatio = 0)
     {
         var viewpoint = new viewcast_viewpoint
         {
@@ -57,6 +58,7 @@ public sealed unsafe class Viewer : IDisposable
             fov_radians = fovRadians,
             max_stream_count = (nuint)maxStreamCount,
             resolution_pixels = checked((uint)resolutionPixels),
+            aspect_ratio = aspectRatio,
         };
         CheckResult(viewcast_viewer_set_pose(_handle, &viewpoint));
     }

@@ -209,6 +209,9 @@ typedef struct viewcast_viewpoint {
   /* The display's pixels across fov_radians. Unless it is 0, a viewer that accepts partial frames gets fewer layers of
    * dancers that appear small. */
   uint32_t resolution_pixels;
+  /* Width / height of a rectangular picture whose diagonal spans fov_radians, which is then below pi. The ranker
+   * "coverage" ranks no dancer outside it. 0 if the picture is the whole cone. */
+  double aspect_ratio;
 } viewcast_viewpoint;
 
 typedef struct viewcast_camera_layout {

@@ -47,6 +47,7 @@ public class Camera
     public Transform transform;
     public float fieldOfView;
     public int pixelWidth, pixelHeight;
+    public bool stereoEnabled;
 }
 
 public record ComputeBuffer(int count, int stride)

@@ -177,9 +177,10 @@ const char* VIEWCAST_EXPORT(setRanking)(double now_ms) {
 
 const char* VIEWCAST_EXPORT(setViewpoint)(double now_ms, float x, float y, float z, float rotation_x, float rotation_y,
                                           float rotation_z, float rotation_w, float fov_radians,
-                                          size_t max_stream_count, uint32_t resolution_pixels) {
-  const Viewpoint viewpoint{
-      {x, y, z}, {rotation_x, rotation_y, rotation_z, rotation_w}, fov_radians, max_stream_count, resolution_pixels};
+                                          size_t max_stream_count, uint32_t resolution_pixels, double aspect_ratio) {
+  const Viewpoint viewpoint{{x, y, z},         {rotation_x, rotation_y, rotation_z, rotation_w},
+                            fov_radians,       max_stream_count,
+                            resolution_pixels, aspect_ratio};
   return store_error(viewer->get_core()->set_viewpoint(to_time_point(now_ms), viewpoint));
 }
 

@@ -94,6 +94,7 @@ class Viewpoint(Structure):
         ("fov_radians", c_float),
         ("max_stream_count", c_size_t),
         ("resolution_pixels", c_uint32),
+        ("aspect_ratio", c_double),
     )
 
 

@@ -68,11 +68,19 @@ class Viewer(Client):
         names = _native.encode_strings("streams", streams)
         _native.check_result(_native.viewer_set_ranking(self._get_handle(), names, len(names)))
 
-    def set_pose(self, pose: Pose, *, fov_radians: float, max_stream_count: int, resolution_pixels: int = 0) -> None:
+    def set_pose(
+        self,
+        pose: Pose,
+        *,
+        fov_radians: float,
+        max_stream_count: int,
+        resolution_pixels: int = 0,
+        aspect_ratio: float = 0,
+    ) -> None:
         """Ranks the layout's cameras for a viewpoint. Call it for every new pose."""
         count = _native.check_integer("max_stream_count", max_stream_count, 1 << 32)
         resolution = _native.check_integer("resolution_pixels", resolution_pixels, 1 << 32)
-        viewpoint = _structs.Viewpoint(convert_pose(pose), fov_radians, count, resolution)
+        viewpoint = _structs.Viewpoint(convert_pose(pose), fov_radians, count, resolution, aspect_ratio)
         _native.check_result(_native.viewer_set_pose(self._get_handle(), ctypes.byref(viewpoint)))
 
     def set_layout(self, sites: Sequence[SiteLayout]) -> None:

@@ -59,7 +59,9 @@ namespace Viewcast.Unity
                 new Numerics.Vector3(position.x, position.y, position.z),
                 new Numerics.Quaternion(rotation.x, rotation.y, rotation.z, rotation.w));
             var cone = new ViewCone(viewCamera.fieldOfView, viewCamera.pixelWidth, viewCamera.pixelHeight);
-            Viewer.SetPose(pose, cone.FovRadians, MaxStreamCount, cone.ResolutionPixels);
+            // The two eyes of a headset see more than one rectangle.
+            double aspectRatio = viewCamera.stereoEnabled ? 0 : cone.AspectRatio;
+            Viewer.SetPose(pose, cone.FovRadians, MaxStreamCount, cone.ResolutionPixels, aspectRatio);
         }
     }
 }

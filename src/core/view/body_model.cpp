@@ -156,6 +156,21 @@ void compute_view_weights(const Dancer& dancer, const Vector& position, const Ve
   }
 }
 
+void clip_to_picture(const Dancer& dancer, const Vector& position, const geometry::Quaternion& orientation,
+                     double half_width, double half_height, SampleValues& weights) {
+  const Samples& samples = get_samples();
+  const auto eye = FloatVector::from_vector(position - dancer.floor_position);
+  const auto right = FloatVector::from_vector(orientation.rotate_vector({1 / half_width, 0, 0}));
+  const auto up = FloatVector::from_vector(orientation.rotate_vector({0, 1 / half_height, 0}));
+  const auto back = FloatVector::from_vector(orientation.rotate_vector({0, 0, 1}));
+  for (size_t index = dancer.begin_index; index < dancer.end_index; ++index) {
+    const FloatVector direction = trace_sample(samples, index, eye).direction;
+    const float offset =
+        std::max(std::abs(direction.compute_dot_product(right)), std::abs(direction.compute_dot_product(up)));
+    weights[index] = offset <= direction.compute_dot_product(back) ? weights[index] : 0;
+  }
+}
+
 void apply_occluder(const Dancer& dancer, const Vector& position, const Vector& occluder_position,
                     SampleValues& values) {
   // In the floor plane, with the eye at the origin.

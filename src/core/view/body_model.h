@@ -35,6 +35,11 @@ void compute_camera_visibilities(const Dancer& dancer, const geometry::Vector& p
 void compute_view_weights(const Dancer& dancer, const geometry::Vector& position, const geometry::Vector& direction,
                           double half_angle_radians, SampleValues& weights);
 
+// Sets the dancer's range of `weights` to 0 outside a rectangular picture, whose width and height at a distance of 1
+// are twice half_width and half_height.
+void clip_to_picture(const Dancer& dancer, const geometry::Vector& position, const geometry::Quaternion& orientation,
+                     double half_width, double half_height, SampleValues& weights);
+
 // Scales the dancer's range of `values` by the probability that another dancer, at `occluder_position` on the floor, is
 // not in the line of sight from `position`.
 void apply_occluder(const Dancer& dancer, const geometry::Vector& position, const geometry::Vector& occluder_position,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <map>
 #include <numeric>
 #include <utility>
 
@@ -20,6 +21,7 @@ constexpr float kMaxVisibility = 255;
 constexpr float kCoveredShare = 0.95F;
 // A stream, or its rank, is replaced only by one with this many times its gain.
 constexpr float kHysteresisFactor = 1.6F;
+constexpr size_t kLateRankDivisor = 4;
 
 float compute_gain(const SampleValues& weights, std::span<const uint8_t, kSampleCount> visibilities) {
   // Independent partial sums vectorize without reassociation.
@@ -114,9 +116,15 @@ bool CoverageRanker::set_offline_streams(std::span<const StreamId> streams) {
   return true;
 }
 
+bool CoverageRanker::set_late_sites(std::span<const SiteId> sites) {
+  late_sites_ = {sites.begin(), sites.end()};
+  return true;
+}
+
 std::vector<CoverageRanker::VisibleSite> CoverageRanker::weigh_visible_sites(const Viewpoint& viewpoint) const {
   const Vector position = Vector::from_array(viewpoint.position);
-  const Vector direction = Quaternion::from_array(viewpoint.orientation).rotate_vector(geometry::kForward);
+  const Quaternion orientation = Quaternion::from_array(viewpoint.orientation);
+  const Vector direction = orientation.rotate_vector(geometry::kForward);
   const double half_angle_radians = static_cast<double>(viewpoint.fov_radians) / 2;
   std::vector<std::pair<double, size_t>> distances;
   for (size_t index = 0; index < sites_.size(); ++index) {
@@ -132,6 +140,11 @@ std::vector<CoverageRanker::VisibleSite> CoverageRanker::weigh_visible_sites(con
   for (VisibleSite& visible_site : visible_sites) {
     for (const Dancer& dancer : visible_site.site->dancers) {
       compute_view_weights(dancer, position, direction, half_angle_radians, visible_site.weights);
+      if (viewpoint.aspect_ratio > 0) {
+        const double half_height = std::tan(half_angle_radians) / std::hypot(1.0, viewpoint.aspect_ratio);
+        clip_to_picture(dancer, position, orientation, half_height * viewpoint.aspect_ratio, half_height,
+                        visible_site.weights);
+      }
       for (const VisibleSite& other : visible_sites) {
         apply_occluders(dancer, position, other.site->dancers, visible_site.weights);
       }
@@ -202,11 +215,33 @@ std::vector<CoverageRanker::Candidate> CoverageRanker::select_streams(std::vecto
   return select_candidates(std::move(candidates), count, is_incumbent);
 }
 
+std::vector<CoverageRanker::Candidate> CoverageRanker::select_site_cameras(const std::vector<Candidate>& candidates) {
+  std::map<const VisibleSite*, std::vector<Candidate>> candidates_by_site;
+  for (const Candidate& candidate : candidates) candidates_by_site[candidate.visible_site].push_back(candidate);
+  const auto is_ranked = [](const Candidate& candidate, size_t /*rank*/) { return candidate.current_rank.has_value(); };
+  std::vector<Candidate> cameras;
+  for (auto& [site, site_candidates] : candidates_by_site)
+    std::ranges::copy(select_candidates(std::move(site_candidates), 1, is_ranked), std::back_inserter(cameras));
+  return select_candidates(cameras, cameras.size(), is_ranked);
+}
+
 std::vector<StreamId> CoverageRanker::rank_streams(const Viewpoint& viewpoint) {
   std::vector<VisibleSite> visible_sites = weigh_visible_sites(viewpoint);
-  std::vector<Candidate> selection = select_streams(list_candidates(visible_sites), viewpoint.max_stream_count);
+  std::vector<Candidate> candidates = list_candidates(visible_sites);
+  const auto is_late = [this](const Candidate& candidate) {
+    return late_sites_.contains(candidate.camera->stream.site);
+  };
+  std::vector<Candidate> late_cameras;
+  std::ranges::copy_if(candidates, std::back_inserter(late_cameras), is_late);
+  late_cameras = select_site_cameras(late_cameras);
+  std::erase_if(candidates, is_late);
+  const size_t count = viewpoint.max_stream_count;
+  std::vector<Candidate> selection =
+      select_streams(std::move(candidates), count - std::min(late_cameras.size(), count / kLateRankDivisor));
   selection = select_candidates(selection, selection.size(),
                                 [](const Candidate& candidate, size_t rank) { return candidate.current_rank == rank; });
+  late_cameras.resize(std::min(late_cameras.size(), count - selection.size()));
+  selection.insert(selection.end(), late_cameras.begin(), late_cameras.end());
   std::vector<StreamId> ranking(selection.size());
   std::ranges::transform(selection, ranking.begin(), [](const Candidate& entry) { return entry.camera->stream; });
   return ranking;

@@ -29,6 +29,9 @@ class CoverageRanker final : public Ranker {
   void set_current_ranking(std::span<const StreamId> ranking) override;
   // A site of which no other camera would be selected is ranked as usual, so that the viewer is told why it is missing.
   bool set_offline_streams(std::span<const StreamId> streams) override;
+  // Each gets at most one rank, after all others, so that the viewer is told why it is missing. Together they take at
+  // most a quarter of the ranks from other sites.
+  bool set_late_sites(std::span<const SiteId> sites) override;
   std::vector<StreamId> rank_streams(const Viewpoint& viewpoint) override;
 
  private:
@@ -61,10 +64,13 @@ class CoverageRanker final : public Ranker {
   static std::vector<Candidate> select_candidates(std::vector<Candidate> candidates, size_t count,
                                                   const auto& is_incumbent);
   [[nodiscard]] std::vector<Candidate> select_streams(std::vector<Candidate> candidates, size_t count) const;
+  // The best camera of each site of `candidates`, best first.
+  static std::vector<Candidate> select_site_cameras(const std::vector<Candidate>& candidates);
 
   std::vector<Site> sites_;
   std::vector<StreamId> current_ranking_;
   std::set<StreamId> offline_streams_;
+  std::set<SiteId> late_sites_;
 };
 
 }  // namespace viewcast

@@ -19,6 +19,8 @@ struct Viewpoint {
   size_t max_stream_count = 0;
   // The display's pixels across fov_radians. Unless it is 0, dancers that appear small get fewer layers.
   uint32_t resolution_pixels = 0;
+  // Width / height of a rectangular picture whose diagonal spans fov_radians. 0 if the picture is the whole cone.
+  double aspect_ratio = 0;
 };
 
 // At least one.
@@ -36,6 +38,8 @@ class Ranker {
   virtual void set_current_ranking(std::span<const StreamId> /*ranking*/) {}
   // Streams whose cameras send nothing. Returns whether the ranker avoids them.
   virtual bool set_offline_streams(std::span<const StreamId> /*streams*/) { return false; }
+  // Sites whose frames cannot meet the viewer's deadline. Returns whether the ranker demotes them.
+  virtual bool set_late_sites(std::span<const SiteId> /*sites*/) { return false; }
   // At most viewpoint.max_stream_count distinct streams, best first.
   virtual std::vector<StreamId> rank_streams(const Viewpoint& viewpoint) = 0;
 };

@@ -101,6 +101,8 @@ std::optional<std::string> RankingSource::set_stream_names(std::span<const std::
   offline_streams_ = {};
   avoided_streams_.clear();
   ranker_->set_offline_streams({});
+  late_sites_ = {};
+  ranker_->set_late_sites({});
   return std::nullopt;
 }
 
@@ -110,6 +112,14 @@ std::optional<std::string> RankingSource::set_viewpoint(TimePoint now, Viewpoint
   if (const bool is_in_range = viewpoint.fov_radians > 0 && viewpoint.fov_radians <= 2 * std::numbers::pi_v<float>;
       !is_in_range) {
     return "viewpoint fov_radians = " + std::to_string(viewpoint.fov_radians) + " is not in (0, 2 pi]";
+  }
+  constexpr double kMaxAspectRatio = 1000;
+  if (const bool is_in_range = viewpoint.aspect_ratio >= 1 / kMaxAspectRatio &&
+                               viewpoint.aspect_ratio <= kMaxAspectRatio &&
+                               viewpoint.fov_radians < std::numbers::pi_v<float>;
+      viewpoint.aspect_ratio != 0 && !is_in_range) {
+    return "viewpoint aspect_ratio = " + std::to_string(viewpoint.aspect_ratio) +
+           " must be 0, or in [0.001, 1000] with fov_radians below pi";
   }
   if (viewpoint.max_stream_count == 0 || viewpoint.max_stream_count > kMaxRankingLength) {
     return "viewpoint max_stream_count = " + std::to_string(viewpoint.max_stream_count) + " is not in [1, " +
@@ -171,14 +181,19 @@ void RankingSource::set_live_dancers(TimePoint now, const SpaceDancers& dancers)
 }
 
 bool RankingSource::record_statuses(TimePoint now, std::span<const StreamStatus> statuses) {
-  if (!viewpoint_ || !offline_streams_.record_statuses(now, statuses)) return false;
-  std::vector<StreamId> streams = offline_streams_.list_streams();
-  if (!ranker_->set_offline_streams(streams)) return false;
-  // Hysteresis would let the substitute of a stream that has returned keep its rank.
-  if (!std::ranges::includes(streams, avoided_streams_)) ranker_->set_current_ranking({});
-  avoided_streams_ = std::move(streams);
-  rank_viewpoint(now);
-  return true;
+  if (!viewpoint_) return false;
+  bool has_changed = late_sites_.record_statuses(now, statuses) && ranker_->set_late_sites(late_sites_.list_sites());
+  if (offline_streams_.record_statuses(now, statuses)) {
+    std::vector<StreamId> streams = offline_streams_.list_streams();
+    if (ranker_->set_offline_streams(streams)) {
+      // Hysteresis would let the substitute of a stream that has returned keep its rank.
+      if (!std::ranges::includes(streams, avoided_streams_)) ranker_->set_current_ranking({});
+      avoided_streams_ = std::move(streams);
+      has_changed = true;
+    }
+  }
+  if (has_changed) rank_viewpoint(now);
+  return has_changed;
 }
 
 std::vector<const SiteLayout*> RankingSource::apply_live_dancers() {

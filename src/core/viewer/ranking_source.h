@@ -10,6 +10,7 @@
 
 #include "core/view/layer_limiter.h"
 #include "core/view/stream_predictor.h"
+#include "core/viewer/late_sites.h"
 #include "core/viewer/offline_streams.h"
 #include "core/wire/dancer_messages.h"
 #include "core/wire/view_messages.h"
@@ -36,7 +37,7 @@ class RankingSource {
   std::optional<std::string> set_hidden_sites(TimePoint now, std::span<const std::string> site_names);
   // Overrides the dancers of this layout and of later ones. Ignores a site with too many.
   void set_live_dancers(TimePoint now, const SpaceDancers& dancers);
-  // Lets a viewpoint's ranking avoid offline streams. Returns whether get_avoided_streams has changed.
+  // Lets a viewpoint's ranking avoid offline streams and late sites. Returns whether either set has changed.
   bool record_statuses(TimePoint now, std::span<const StreamStatus> statuses);
   // Ignores an invalid name.
   void record_site_name(std::string_view name);
@@ -78,6 +79,7 @@ class RankingSource {
   std::vector<StreamId> ranking_;
   std::vector<PredictedStream> predicted_;
   OfflineStreams offline_streams_;
+  LateSites late_sites_;
   std::vector<StreamId> avoided_streams_;
   std::map<StreamId, uint8_t> layer_limits_;
   LayerLimiter layer_limiter_;

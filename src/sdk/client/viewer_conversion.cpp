@@ -56,7 +56,8 @@ Viewpoint convert_viewpoint(const viewcast_viewpoint& viewpoint) {
           .orientation = std::to_array(viewpoint.pose.orientation),
           .fov_radians = viewpoint.fov_radians,
           .max_stream_count = viewpoint.max_stream_count,
-          .resolution_pixels = viewpoint.resolution_pixels};
+          .resolution_pixels = viewpoint.resolution_pixels,
+          .aspect_ratio = viewpoint.aspect_ratio};
 }
 
 viewcast_viewer_status get_viewer_status(const ViewerCore& core) {

@@ -62,6 +62,32 @@ TEST(CoverageRankerTest, PrefersAnotherSideToANearDuplicate) {
   EXPECT_THAT(rank_once({make_site("a", {20, 22, -45})}, make_viewpoint(0, 2)), Contains(get_stream("a/2")));
 }
 
+TEST(CoverageRankerTest, RanksNoDancerOutsideARectangularPicture) {
+  const std::vector<float> azimuths{0, 45, 90, 135, 180, 225, 270, 315};
+  const std::vector sites{make_site("center", azimuths), make_site("side", azimuths, 3.2F)};
+  const auto count_side_streams = [&](double aspect_ratio) {
+    Viewpoint viewpoint = make_viewpoint(0, 8);
+    viewpoint.aspect_ratio = aspect_ratio;
+    return std::ranges::count(rank_once(sites, viewpoint), make_site_id("side"), &StreamId::site);
+  };
+  EXPECT_GE(count_side_streams(0), 3);
+  EXPECT_GE(count_side_streams(16.0 / 9), 3);
+  EXPECT_EQ(count_side_streams(9.0 / 16), 0);
+}
+
+TEST(CoverageRankerTest, ALateSiteKeepsOnlyTheLastRank) {
+  const std::vector<float> azimuths{0, 45, 90, 135, 180, 225, 270, 315};
+  CoverageRanker ranker;
+  ranker.set_layout({{make_site("late", azimuths), make_site("timely", azimuths, 2)}});
+  const std::array late_sites{make_site_id("late")};
+  EXPECT_GE(std::ranges::count(ranker.rank_streams(make_viewpoint(0, 6)), late_sites[0], &StreamId::site), 3);
+  ranker.set_late_sites(late_sites);
+  const std::vector<StreamId> ranking = ranker.rank_streams(make_viewpoint(0, 6));
+  ASSERT_THAT(ranking, SizeIs(6));
+  EXPECT_EQ(std::ranges::find(ranking, late_sites[0], &StreamId::site), ranking.end() - 1);
+  EXPECT_EQ(std::ranges::count(ranker.rank_streams(make_viewpoint(0, 3)), late_sites[0], &StreamId::site), 0);
+}
+
 TEST(CoverageRankerTest, TheWearersOwnBodyRanksBelowAPartner) {
   const std::vector<float> azimuths{0, 45, 90, 135, 180, 225, 270, 315};
   const std::vector sites{make_site("own", azimuths), make_site("partner", azimuths, -2.5F)};

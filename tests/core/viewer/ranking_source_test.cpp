@@ -39,6 +39,43 @@ TEST_F(RankingSourceTest, TurningAStageChangesItsBestCamera) {
   EXPECT_EQ(get_best_stream(), "nyc/1");
 }
 
+TEST_F(RankingSourceTest, ASiteBeyondTheDeadlineLosesItsRankUntilItsStatusExpires) {
+  ASSERT_FALSE(source_.set_layout(now_, {{make_site("far", {}), make_site("near", {2, 0, -2})}}));
+  ASSERT_EQ(get_best_stream(), "far/0");
+  StreamStatus status{.stream = source_.get_ranking().front(), .state = StreamState::kUnreachable};
+  status.detail.cause = RefusalCause::kSlowCamera;
+  EXPECT_FALSE(source_.record_statuses(now_, {&status, 1}));
+  status.detail.cause = RefusalCause::kPathTooLong;
+  EXPECT_TRUE(source_.record_statuses(now_, {&status, 1}));
+  EXPECT_EQ(get_best_stream(), "near/0");
+  EXPECT_FALSE(source_.record_statuses(now_ + 9s, {}));
+  EXPECT_TRUE(source_.record_statuses(now_ + 11s, {}));
+  EXPECT_EQ(get_best_stream(), "far/0");
+}
+
+TEST_F(RankingSourceTest, ALateSiteReturnsAsSoonAsAStreamFlows) {
+  ASSERT_FALSE(source_.set_layout(now_, {{make_site("far", {}), make_site("near", {2, 0, -2})}}));
+  std::vector<StreamStatus> statuses;
+  for (const char* name : {"far/0", "far/1"}) {
+    statuses.push_back({.stream = *parse_stream_name(name), .state = StreamState::kUnreachable});
+    statuses.back().detail.cause = RefusalCause::kSlowCamera;
+  }
+  EXPECT_TRUE(source_.record_statuses(now_, statuses));
+  statuses.pop_back();
+  EXPECT_FALSE(source_.record_statuses(now_ + 20s, statuses));
+  statuses.front().state = StreamState::kFlowing;
+  EXPECT_TRUE(source_.record_statuses(now_ + 21s, statuses));
+  EXPECT_EQ(get_best_stream(), "far/0");
+}
+
+TEST_F(RankingSourceTest, RejectsAnAspectRatioWithoutARectangle) {
+  for (const auto& [fov_radians, aspect_ratio] : {std::pair(1.F, -1.0), {1.F, std::nan("")}, {1.F, 1e9}, {4.F, 1.0}}) {
+    EXPECT_THAT(
+        source_.set_viewpoint(now_, {.fov_radians = fov_radians, .max_stream_count = 1, .aspect_ratio = aspect_ratio}),
+        testing::Optional(testing::HasSubstr("aspect_ratio")));
+  }
+}
+
 TEST_F(RankingSourceTest, OnlyStageRelativeDancersMoveWithTheStage) {
   source_.set_live_dancers(now_, {{{make_site_id("nyc"), {{1, 0, 0}}, true}, {make_site_id("lon"), {{1, 0, 0}}}}});
   constexpr float kYawRadians = std::numbers::pi_v<float> / 2;

@@ -1,8 +1,10 @@
-// The cone for which the page ranks streams. It reaches past the picture's edges, where a dancer is still partly visible,
-// and further while the view turns, so that a stream has joined before its stage appears.
+// The region for which the page ranks streams: the picture's rectangle, widened while the view turns, so that a stream
+// has joined before its stage appears. A region that is too wide for a rectangle is a cone.
 import * as THREE from "three";
 
-const MARGIN_RADIANS = 0.2;
+// A head turns without warning.
+const HEADSET_MARGIN_RADIANS = 0.2;
+const MAX_HALF_ANGLE_RADIANS = 1.4;
 // The promised limit for a view change.
 const JOIN_TIME_SECONDS = 0.5;
 
@@ -11,12 +13,13 @@ export class RankingCone {
   #timeMs: number | undefined;
   #leadRadians = 0;
 
-  /** Returns the cone's full angle, and the pixels across it at the density of the picture. */
+  /** Returns the fields of a Viewpoint. `pictureSize` is the picture's longer side in pixels. */
   updateCone(
     camera: THREE.Camera,
     pictureSize: number,
+    isHeadset: boolean,
     timeMs: number,
-  ): { fovRadians: number; resolutionPixels: number } {
+  ): { fovRadians: number; resolutionPixels: number; aspectRatio: number } {
     const direction = camera.getWorldDirection(new THREE.Vector3());
     const elapsedShare = (timeMs - (this.#timeMs ?? timeMs)) / 1000 / JOIN_TIME_SECONDS;
     if (elapsedShare > 0) {
@@ -27,7 +30,17 @@ export class RankingCone {
     this.#timeMs = timeMs;
     const { elements } = camera.projectionMatrix;
     const pictureRadians = 2 * Math.atan(1 / Math.min(elements[0], elements[5]));
-    const fovRadians = Math.min(pictureRadians + 2 * (MARGIN_RADIANS + this.#leadRadians), 2 * Math.PI);
-    return { fovRadians, resolutionPixels: Math.round((pictureSize * fovRadians) / pictureRadians) };
+    const marginRadians = this.#leadRadians + (isHeadset ? HEADSET_MARGIN_RADIANS : 0);
+    const halfWidth = Math.tan(Math.atan(1 / elements[0]) + marginRadians);
+    const halfHeight = Math.tan(Math.atan(1 / elements[5]) + marginRadians);
+    const isRectangle = !isHeadset && pictureRadians / 2 + marginRadians < MAX_HALF_ANGLE_RADIANS;
+    const fovRadians = isRectangle
+      ? 2 * Math.atan(Math.hypot(halfWidth, halfHeight))
+      : Math.min(pictureRadians + 2 * marginRadians, 2 * Math.PI);
+    return {
+      fovRadians,
+      resolutionPixels: Math.round((pictureSize * fovRadians) / pictureRadians),
+      aspectRatio: isRectangle ? halfWidth / halfHeight : 0,
+    };
   }
 }

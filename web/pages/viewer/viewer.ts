@@ -161,7 +161,12 @@ class ViewerPage {
       position: position.toArray(),
       orientation: orientation.toArray(),
       maxStreamCount: streamCountInput.valueAsNumber,
-      ...this.#cone.updateCone(this.#picture.camera, Math.max(width, height), performance.now()),
+      ...this.#cone.updateCone(
+        this.#picture.camera,
+        Math.max(width, height),
+        this.#picture.renderer.xr.isPresenting,
+        performance.now(),
+      ),
     };
   }
 

@@ -148,7 +148,8 @@ export class Core {
     this.#throwIfError(this.exports.setRanking(performance.now()));
   }
 
-  setViewpoint({ position, orientation, fovRadians, maxStreamCount, resolutionPixels = 0 }: Viewpoint): void {
+  setViewpoint(viewpoint: Viewpoint): void {
+    const { position, orientation, fovRadians, maxStreamCount, resolutionPixels = 0, aspectRatio = 0 } = viewpoint;
     checkRange("resolutionPixels", resolutionPixels);
     this.#throwIfError(
       this.exports.setViewpoint(
@@ -158,6 +159,7 @@ export class Core {
         fovRadians,
         maxStreamCount,
         resolutionPixels,
+        aspectRatio,
       ),
     );
   }

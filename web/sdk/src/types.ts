@@ -155,6 +155,8 @@ export interface Viewpoint {
   maxStreamCount: number;
   /** The display's pixels across `fovRadians`. With `acceptsPartialFrames`, dancers that appear small get fewer layers. */
   resolutionPixels?: number;
+  /** Width / height of a rectangular picture whose diagonal spans `fovRadians`. Dancers outside it get no rank. */
+  aspectRatio?: number;
 }
 
 export interface CameraLayout {
