@@ -82,3 +82,12 @@ together. At 2 streams on such a ring coverage is up to 0.2 points worse. The ro
 | One site of 80 | 51 to 69 µs | 99 to 115 µs |
 
 The ranges are of three runs on a shared machine. A new pose costs four rankings, three of them to predict the next streams.
+
+## Dancers that cannot be seen or cannot arrive
+
+In a trial, dancers outside the picture held 6 of 10 ranks. The page's cone had a margin of 0.2 radians on every side, around the
+picture's longer side. A few cameras cover a visible dancer, after which any weight at the cone's edge wins. A narrower cone cannot fit
+an upright phone, so the viewpoint now states the picture's aspect ratio. The page widens that rectangle only while it turns.
+
+Streams that a deadline of 150 ms could never admit kept 3 ranks. Treating them as offline would have ranked their site as usual, and
+would have needed a status for each camera. The cause describes the site, so the site keeps one rank, whose status also ends the demotion.

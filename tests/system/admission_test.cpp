@@ -148,6 +148,30 @@ TEST_F(AdmissionTest, ALastingBlankOutbidsASecondRankInALargeSpace) {
   EXPECT_EQ(count_missed_frames("v0", "a/3", 4, 7.5), 0);
 }
 
+TEST_F(AdmissionTest, ViewersShareADownlinkThatCannotCarryAStreamForEach) {
+  scenario_.sites[1].downlink_mbps = get_copies_mbps(2.5);
+  add_viewer(scenario_, 1, {"a/3"});
+  for (const char* stream : {"a/0", "a/1"}) {
+    for (int index = 0; index < 2; ++index) add_viewer(scenario_, 1, {stream});
+  }
+  run_scenario(25);
+  EXPECT_GT(report_.scores.worst_viewer_quality, 0.15);
+  EXPECT_LT(report_.scores.blank_ms.max, 4000);
+}
+
+// The other viewers' second rank is worth more than the new top stream, and its viewer is not blank.
+TEST_F(AdmissionTest, ANewTopStreamTakesEffectOnAFullUplinkInALargeSpace) {
+  scenario_ = scenario::make_mesh_scenario(18);
+  for (scenario::Site& site : scenario_.sites) site.gateway_count = 1;
+  for (size_t index = 1; index < scenario_.sites.size(); ++index) scenario_.sites[index].camera_count = 0;
+  scenario_.sites[0].uplink_mbps = get_copies_mbps(2.7);
+  add_viewer(scenario_, 1, {"a/0"}).rankings.push_back({4, {"a/3", "a/0"}});
+  for (int index = 0; index < 6; ++index) add_viewer(scenario_, 1, {"a/0", "a/1"});
+  run_scenario(9);
+  EXPECT_LT(find_first_delivery("v0", "a/3", 4).time_s, 4.5);
+  EXPECT_EQ(count_missed_frames("v1", "a/1", 7.5, 8.5), 0);
+}
+
 // Site b has a/0 and a lower price than the source, whose headroom alone refuses a third copy.
 TEST_F(AdmissionTest, ARequestStandsAtTheParentWhereItNearlyFits) {
   scenario_ = scenario::make_mesh_scenario(4);

@@ -16,9 +16,9 @@ using namespace forest_parameters;
 // A frame that arrives after the deadline of its instant's earliest capture costs the viewer that capture.
 constexpr float kCaptureLagShare = 0.5F;
 constexpr Duration kTurnoverTimeConstant = 3s;
-// From this many views on, their blank costs are not updated with every update of the trees.
+// From this many views on, they are not sampled with every update of the trees.
 constexpr size_t kMinSampledViewCount = 64;
-constexpr Duration kBlankCostSampleInterval = 125ms;
+constexpr Duration kSampleInterval = 125ms;
 
 void limit_stream_count(std::vector<ViewDemand>& views, std::map<StreamId, float>& weights) {
   if (weights.size() <= LocalDemand::kMaxStreamCount) return;
@@ -30,15 +30,6 @@ void limit_stream_count(std::vector<ViewDemand>& views, std::map<StreamId, float
     std::erase_if(view.streams, is_excess);
     std::erase_if(view.predicted, is_excess);
   }
-}
-
-bool is_obtainable(const TreeNode& node) {
-  return !is_refusal(node.reported_status.state) ||
-         (node.reported_status.state == StreamState::kNoBandwidth && node.search.min_bid < kInfiniteCost);
-}
-
-bool has_local_stream(const ViewDemand& view, SiteId site) {
-  return std::ranges::any_of(view.streams, [&](const StreamDemand& demand) { return demand.stream.site == site; });
 }
 
 }  // namespace
@@ -63,25 +54,9 @@ void LocalDemand::set_views(std::vector<ViewDemand> views) {
       site_.turnover_per_second += added_weight / total_weight / static_cast<float>(to_seconds(kTurnoverTimeConstant));
     for (auto& [track, node] : site_.nodes) node.changes.record_view_change();
   }
-  std::map<PeerId, float> exponents;
-  for (const ViewDemand& view : views) exponents[view.viewer] = blank_cost_exponents_[view.viewer];
-  blank_cost_exponents_ = std::move(exponents);
-  update_view_change_times(views);
   weights_ = std::move(weights);
   views_ = std::move(views);
   invalidate_values();
-}
-
-void LocalDemand::update_view_change_times(std::span<const ViewDemand> new_views) {
-  std::map<PeerId, std::span<const StreamDemand>> old_streams;
-  for (const ViewDemand& view : views_) old_streams[view.viewer] = view.streams;
-  std::map<PeerId, TimePoint> times;
-  for (const ViewDemand& view : new_views) {
-    const bool is_unchanged =
-        std::ranges::equal(view.streams, old_streams[view.viewer], {}, &StreamDemand::stream, &StreamDemand::stream);
-    times[view.viewer] = is_unchanged ? view_change_times_[view.viewer] : update_time_;
-  }
-  view_change_times_ = std::move(times);
 }
 
 void LocalDemand::update_consumers(TimePoint now) {
@@ -90,48 +65,33 @@ void LocalDemand::update_consumers(TimePoint now) {
   if (std::exchange(has_changed_, false)) change_time_ = now;
   if (now - change_time_ > kTurnoverTimeConstant) site_.turnover_per_second = 0;
   site_.turnover_per_second *= static_cast<float>(std::exp(-to_seconds(elapsed) / to_seconds(kTurnoverTimeConstant)));
-  if (views_.size() < kMinSampledViewCount || now >= blank_cost_time_ + kBlankCostSampleInterval)
-    update_blank_costs(now - std::exchange(blank_cost_time_, now));
+  if (are_values_stale_ || views_.size() < kMinSampledViewCount || now >= sample_time_ + kSampleInterval)
+    sample_views(now);
   if (!std::exchange(are_values_stale_, false)) return;
   for (auto& [track, node] : site_.nodes) {
     node.local_consumers.clear();
     node.routed_consumer = {};
   }
-  for (const ViewDemand& view : views_) add_view(view);
+  for (size_t index = 0; index < views_.size(); ++index) add_view(views_[index], remote_views_[index]);
   add_edge_consumers(site_);
 }
 
-// A long blank is worse than several short ones, so its cost doubles while it lasts. The cost falls slowly, because the
-// stream that has ended the blank must keep its bid. With constant views it does not fall, so the trees come to rest.
-void LocalDemand::update_blank_costs(Duration elapsed) {
-  constexpr Duration kRiseInterval = 250ms;  // About the time that a parent takes to answer a bid.
-  constexpr Duration kFallInterval = 3s;
-  // Only an exponent's integer part counts, so that bids change rarely.
-  // The limit exceeds the sum of the raised costs of the viewers that share a copy.
-  // A large space has so many blank viewers at once that a higher limit would only make them outbid each other.
-  const float max_exponent = site_.is_large_space() ? 2.99F : 7.99F;
-  for (const ViewDemand& view : views_) {
-    // A viewer that has a local stream must not outbid one that has no stream at all, which a change of views leaves.
-    // The changes of other viewers do not lower its limit for good.
-    const bool is_limited = has_local_stream(view, site_.config.site);
-    const bool is_settled = is_limited && !site_.is_large_space() &&
-                            update_time_ > view_change_times_.at(view.viewer) + (2 * kTurnoverTimeConstant);
-    const bool are_views_changing = !is_settled && update_time_ - change_time_ <= kTurnoverTimeConstant;
-    const float max_exponent_with_local_stream = site_.is_large_space() || are_views_changing ? 1.99F : 2.99F;
-    const std::optional stream = find_essential_stream(view);
-    const bool is_blank = stream && is_refusal(get_limiting_node(view, *stream).reported_status.state);
-    if (!is_blank && !are_views_changing) continue;
-    const double step =
-        to_seconds(std::min(elapsed, kRiseInterval)) / to_seconds(is_blank ? kRiseInterval : -kFallInterval);
-    float& exponent = blank_cost_exponents_.at(view.viewer);
-    const float previous_exponent = exponent;
-    exponent = std::clamp(exponent + static_cast<float>(step), 0.F,
-                          is_limited ? max_exponent_with_local_stream : max_exponent);
-    if (std::floor(exponent) != std::floor(previous_exponent)) invalidate_values();
+void LocalDemand::sample_views(TimePoint now) {
+  remote_views_.clear();
+  for (const ViewDemand& view : views_) remote_views_.push_back(describe_remote_view(site_, view));
+  const bool are_views_changing = now - change_time_ <= kTurnoverTimeConstant;
+  const Duration elapsed = std::min(now - std::exchange(sample_time_, now), 2 * kSampleInterval);
+  are_values_stale_ |= first_streams_.update_bids(elapsed, remote_views_, are_views_changing, site_.is_large_space());
+  // In a small space raising top streams has only cost quality (journal/routing-plateau.md).
+  if (site_.is_large_space()) {
+    are_values_stale_ |= switch_tracker_.update_switches(elapsed, remote_views_);
+  } else {
+    switch_tracker_ = {};
   }
+  are_values_stale_ |= downlink_scheduler_.update_deficits(elapsed, remote_views_, switch_tracker_, are_views_changing);
 }
 
-void LocalDemand::add_view(const ViewDemand& view) {
+void LocalDemand::add_view(const ViewDemand& view, const RemoteView& remote_view) {
   const Duration deadline =
       view.deadline > Duration() ? std::min(view.deadline, site_.config.deadline) : site_.config.deadline;
   const Duration latency_floor = get_latency_floor(view, site_.get_arrival_limit(deadline));
@@ -140,33 +100,29 @@ void LocalDemand::add_view(const ViewDemand& view) {
                     .latency_cost_per_second = kLatencyCostPerSecond,
                     .preferred_delay = latency_floor};
   };
-  std::vector<StreamId> streams;
   std::vector<StreamValuation> valuations;
-  const std::optional essential_stream = find_essential_stream(view);
+  const float blank_cost = first_streams_.get_blank_cost(view.viewer);
+  // A rejoin takes long in a large space, so a viewer that was blank does not risk both of two granted streams.
+  const std::optional essential_stream = find_essential_stream(remote_view, blank_cost > kBlankCost);
   for (const StreamDemand& demand : view.streams) {
     StreamValuation valuation = value_demand(view, demand);
-    if (!competes_for_capacity(demand.stream)) {
+    if (!competes_for_capacity(site_, demand.stream)) {
       add_consumers(demand.stream, valuation, make_consumer(demand.stream));
       continue;
     }
-    if (demand.stream == essential_stream) {
-      const float blank_cost = std::ldexp(kBlankCost, static_cast<int>(blank_cost_exponents_.at(view.viewer)));
-      valuation.values[0] += blank_cost;
-      // Any higher rank would end the blank too. Without the same raise, enforce_rank_order would divide blank_cost
-      // among them, and viewers that have a stream would outbid this one. The exceptions are those of
-      // update_blank_costs.
-      if (!site_.is_large_space() && !has_local_stream(view, site_.config.site)) {
-        for (StreamValuation& higher_rank : valuations) higher_rank.values[0] += blank_cost - kBlankCost;
-      }
-    }
-    streams.push_back(demand.stream);
+    if (demand.stream == essential_stream) valuation.values[0] += blank_cost;
     valuations.push_back(valuation);
   }
   enforce_rank_order(valuations);
-  for (size_t index = 0; index < streams.size(); ++index) {
-    if (route_upper_layers(view, streams[index], valuations[index]))
-      add_instant_target(view, streams[index], valuations[index]);
-    add_consumers(streams[index], valuations[index], make_consumer(streams[index]));
+  for (size_t index = 0; index < valuations.size(); ++index) {
+    const RemoteStream& remote_stream = remote_view.streams.at(index);
+    const StreamId stream = remote_stream.stream;
+    // This follows enforce_rank_order, which would divide it among the higher ranks.
+    add_base_value(valuations[index], first_streams_.get_value(view.viewer, stream) +
+                                          switch_tracker_.get_value(view.viewer, stream) +
+                                          downlink_scheduler_.get_value(view.viewer, remote_stream));
+    if (route_upper_layers(view, stream, valuations[index])) add_instant_target(view, stream, valuations[index]);
+    add_consumers(stream, valuations[index], make_consumer(stream));
   }
 
   for (const StreamDemand& demand : view.predicted) {
@@ -249,42 +205,6 @@ void LocalDemand::add_consumers(StreamId stream, const StreamValuation& valuatio
     consumer->value += valuation.values.at(layer);
     consumer->latency_cost_per_second += viewer.latency_cost_per_second * node.descriptor.utility;
   }
-}
-
-// The layer that decides whether the viewer gets frames of `stream`: layer 0, unless the viewer needs whole frames and
-// a higher bid could obtain an upper layer that is not granted.
-const TreeNode& LocalDemand::get_limiting_node(const ViewDemand& view, StreamId stream) const {
-  const TreeNode& base = site_.get_or_add_node(make_track_id(stream, 0));
-  if (view.accepts_partial_frames || !base.subscription.is_granted()) return base;
-  for (size_t layer = 1; layer < site_.catalog.get_layers(stream).size(); ++layer) {
-    const TreeNode* node = site_.find_node(make_track_id(stream, static_cast<uint8_t>(layer)));
-    if (node != nullptr && !node->subscription.is_granted() && is_obtainable(*node)) return *node;
-  }
-  return base;
-}
-
-// The remote stream without which the viewer has none: the only one granted, or else the best one not yet refused.
-std::optional<StreamId> LocalDemand::find_essential_stream(const ViewDemand& view) const {
-  std::optional<StreamId> best;
-  std::pair<int, float> best_rank;
-  // A rejoin takes long in a large space, so a viewer that was blank does not risk both of two granted streams.
-  const bool keeps_blank_cost = site_.is_large_space() && blank_cost_exponents_.at(view.viewer) >= 1;
-  for (const StreamDemand& demand : view.streams) {
-    if (!competes_for_capacity(demand.stream)) continue;
-    const TreeNode& node = get_limiting_node(view, demand.stream);
-    std::pair rank(node.subscription.is_granted() ? 0 : 1, 0.F);
-    if (is_refusal(node.reported_status.state)) rank = {2, node.search.min_bid - demand.weight};
-    if (best && rank.first == 0 && best_rank.first == 0 && !keeps_blank_cost) return std::nullopt;
-    if (!best || rank < best_rank) std::tie(best, best_rank) = std::pair(demand.stream, rank);
-  }
-  return best;
-}
-
-// Rank order binds only among the remote streams that some bid could obtain.
-bool LocalDemand::competes_for_capacity(StreamId stream) const {
-  if (stream.site == site_.config.site) return false;
-  const TreeNode* node = site_.find_node(make_track_id(stream, 0));
-  return node == nullptr || is_obtainable(*node);
 }
 
 // The delay of the view's farthest stream on its fastest path.

@@ -1,6 +1,8 @@
 // Turns the views of the site's viewers into the local consumers of each track.
 #pragma once
 
+#include "core/forest/downlink_scheduler.h"
+#include "core/forest/first_streams.h"
 #include "core/forest/site_state.h"
 #include "core/forest/valuation.h"
 
@@ -21,29 +23,27 @@ class LocalDemand {
   void update_consumers(TimePoint now);
 
  private:
-  void update_view_change_times(std::span<const ViewDemand> new_views);
-  void update_blank_costs(Duration elapsed);
-  void add_view(const ViewDemand& view);
+  void sample_views(TimePoint now);
+  void add_view(const ViewDemand& view, const RemoteView& remote_view);
   void add_instant_target(const ViewDemand& view, StreamId stream, StreamValuation& valuation);
   bool route_upper_layers(const ViewDemand& view, StreamId stream, StreamValuation& valuation);
   [[nodiscard]] Duration get_capture_lag(const ViewDemand& view, SiteId source) const;
   void add_consumers(StreamId stream, const StreamValuation& valuation, const Consumer& viewer);
   [[nodiscard]] StreamValuation value_demand(const ViewDemand& view, const StreamDemand& demand) const;
-  [[nodiscard]] const TreeNode& get_limiting_node(const ViewDemand& view, StreamId stream) const;
-  [[nodiscard]] std::optional<StreamId> find_essential_stream(const ViewDemand& view) const;
-  [[nodiscard]] bool competes_for_capacity(StreamId stream) const;
   [[nodiscard]] Duration get_latency_floor(const ViewDemand& view, Duration deadline_delay) const;
 
   SiteState& site_;
   std::vector<ViewDemand> views_;
-  std::map<StreamId, float> weights_;              // Summed over views_; 0 for a stream that is only predicted.
-  std::map<PeerId, float> blank_cost_exponents_;   // By viewer. A blank costs kBlankCost times 2 to this power.
-  std::map<PeerId, TimePoint> view_change_times_;  // By viewer, of its ranked streams.
+  std::map<StreamId, float> weights_;     // Summed over views_; 0 for a stream that is only predicted.
+  std::vector<RemoteView> remote_views_;  // Of views_, at sample_time_.
+  FirstStreams first_streams_;
+  SwitchTracker switch_tracker_;
+  DownlinkScheduler downlink_scheduler_;
   bool are_values_stale_ = false;
   bool has_changed_ = false;
   TimePoint change_time_ = kDistantPast;  // Of the weights.
   TimePoint update_time_ = kDistantPast;
-  TimePoint blank_cost_time_ = kDistantPast;
+  TimePoint sample_time_ = kDistantPast;
 };
 
 }  // namespace viewcast

@@ -76,6 +76,15 @@ StreamValuation value_stream(float weight, std::span<const TrackDescriptor> laye
   return stream;
 }
 
+void add_base_value(StreamValuation& stream, float value) {
+  const float base_value = get_base(stream).value;
+  if (stream.base_layer_count <= 1 || base_value <= 0) {
+    stream.values[0] += value;
+    return;
+  }
+  for (size_t layer = 0; layer < stream.base_layer_count; ++layer) stream.values.at(layer) *= 1 + (value / base_value);
+}
+
 void enforce_rank_order(std::span<StreamValuation> streams) {
   std::vector<Pool> bases;
   for (const StreamValuation& stream : streams) {

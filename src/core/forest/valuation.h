@@ -29,4 +29,7 @@ StreamValuation value_stream(float weight, std::span<const TrackDescriptor> laye
 // Streams without layers keep their values.
 void enforce_rank_order(std::span<StreamValuation> streams);
 
+// Divides `value` among the layers of the stream's base, in proportion to their values.
+void add_base_value(StreamValuation& stream, float value);
+
 }  // namespace viewcast

@@ -6,4 +6,4 @@ Expected: that viewer's top rank displaces the others' second rank. The control 
 from harness.case import IS_CONTROL, run_case
 from harness.local_stream_viewer import check_blanks
 
-run_case(lambda: check_blanks(["a/3", "b/0"], 6 if IS_CONTROL else 16), expected_failure="intermittent")
+run_case(lambda: check_blanks(["a/3", "b/0"], 6 if IS_CONTROL else 16))

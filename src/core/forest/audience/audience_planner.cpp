@@ -24,6 +24,8 @@ constexpr float kLastHopDelayMs = 45;  // From a relay to a typical nearby site.
 // Views change and placements stay, so each member also counts for this share of the members' mean value.
 constexpr float kPriorValueShare = 0.5F;
 constexpr float kMembersPerRelay = 5;  // Expected of the relays that are still to be added.
+// In a surge, each track is expected to become worth at least this to each member.
+constexpr float kSurgeValue = 8;
 constexpr double kPayloadShare = 0.9;  // Of the source's uplink.
 
 int get_link_delay_ms(const SiteState& site, SiteId member) {
@@ -260,13 +262,14 @@ void AudiencePlanner::add_placement(Tree& tree, SiteId member, const Placement& 
 }
 
 // As in the auction, a descendant adds its value less the price of its copy. In a surge, the values are still rising,
-// so a descendant that cannot yet pay that price counts too.
+// so every descendant counts, with at least kSurgeValue.
 void AudiencePlanner::summarize_subtrees(Tree& tree, bool is_surge) const {
   const float copy_cost = is_surge ? 0 : site_.market_price * tree.rate_mbps;
   std::map<SiteId, float> values;
   for (Placement& placement : std::views::values(tree.placements)) placement.subtree_delay_ms = placement.delay_ms;
   for (const auto& [id, placement] : tree.placements) {
-    const float value = find_value(members_.at(id).values, tree.track) - copy_cost;
+    const float value =
+        std::max(find_value(members_.at(id).values, tree.track), is_surge ? kSurgeValue : 0) - copy_cost;
     if (value <= 0) continue;
     for (auto ancestor = tree.placements.find(placement.parent); ancestor != tree.placements.end();
          ancestor = tree.placements.find(ancestor->second.parent)) {
