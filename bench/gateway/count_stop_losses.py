@@ -63,11 +63,11 @@ def read_events(path: Path, kind: str) -> list[Record]:
     return [event for event in map(json.loads, path.read_text().splitlines()) if event["event"] == kind]
 
 
-def count_losses(run_directory: Path, stop_times_us: list[float]) -> list[int]:
+def count_losses(run_directory: Path, stop_times_us: list[float], layer_count: int | None) -> list[int]:
     tracks: dict[tuple[str, int], list[tuple[int, str]]] = defaultdict(list)
     for path in run_directory.glob("cameras/*.jsonl"):
         for frame in read_events(path, "frame"):
-            for index, layer in enumerate([frame, *frame.get("upper_layers", [])]):
+            for index, layer in enumerate([frame, *frame.get("upper_layers", [])][:layer_count]):
                 tracks[frame["stream"], index].append((frame["capture_us"], layer["digest"]))
     loss_counts = [0] * len(stop_times_us)
     for path in run_directory.glob("viewers/*.jsonl"):
@@ -82,27 +82,29 @@ def count_losses(run_directory: Path, stop_times_us: list[float]) -> list[int]:
     return loss_counts
 
 
-def measure_losses(command: list[str], has_stops: bool, scenario: Record) -> list[int]:
+def measure_losses(command: list[str], has_stops: bool, layer_count: int | None, scenario: Record) -> list[int]:
     with tempfile.TemporaryDirectory() as directory:
         path, run_directory = Path(directory, "scenario.json"), Path(directory, "run")
         path.write_text(json.dumps(scenario if has_stops else scenario | {"events": []}))
         result = subprocess.run([*command, path, "--output-directory", run_directory], check=False, capture_output=True)
         if result.returncode != 0:
             print(f"seed {scenario['seed']} failed:", (result.stdout + result.stderr).decode()[-300:])
-        return count_losses(run_directory, [event["time_s"] * 1e6 for event in scenario["events"]])
+        return count_losses(run_directory, [event["time_s"] * 1e6 for event in scenario["events"]], layer_count)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to viewcast simulate.")
     parser.add_argument("--executable", default="build/viewcast")
     parser.add_argument("--seed-count", type=int, default=6)
+    parser.add_argument("--layer-count", type=int, help="count only this many of the lowest layers")
+    parser.add_argument("--stream-kinds", nargs="+", choices=STREAM_KINDS, default=list(STREAM_KINDS))
     arguments, simulator_options = parser.parse_known_args()
     command = [arguments.executable, "simulate", "--threads", "1", *simulator_options]
     with ThreadPoolExecutor(6) as executor:
-        for stream_kind in STREAM_KINDS:
+        for stream_kind in arguments.stream_kinds:
             scenarios = [make_scenario(stream_kind, seed + 1) for seed in range(arguments.seed_count)]
             for has_stops in (True, False):
-                runs = list(executor.map(partial(measure_losses, command, has_stops), scenarios))
+                runs = list(executor.map(partial(measure_losses, command, has_stops, arguments.layer_count), scenarios))
                 counts = [count for run in runs for count in run]
                 print(
                     f"{stream_kind}, {'stops' if has_stops else 'no stops'}: {sum(counts)} frames lost, "
