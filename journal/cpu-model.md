@@ -60,3 +60,36 @@ timeout of 50 ms. Eight seeds of the squeeze had 8 takeovers. With a heartbeat e
 that interval throughout the overload cut the quality to 0.41, so it ends at the first step of shedding. Three seeds then
 had a quality of 0.52 to 0.55 and a coverage of 0.94 to 0.96. A single turn can still outlast the timeout, since no budget
 limits the packets that it sends to other sites.
+
+Liveness notices have since replaced those heartbeats: see [failure-detector.md](failure-detector.md).
+
+## The real squeeze
+
+`bench/gateway/measure_squeeze.py` confines the 64 gateways to 2 of 8 cores for 5 s. They use 3.1 to 3.7 cores before, so they
+get 54 to 65% of their need. The machine is a 2.1 GHz Xeon whose other 24 cores were busy. A single figure
+is one run.
+
+| Build | Quality | Coverage | Takeovers |
+| --- | --- | --- | --- |
+| 0.4.0, five runs | 0.03 to 0.08 | 0.05 to 0.12 | 36 to 115 |
+| Run-queue delay counts as load, with the shedding above and liveness notices, three runs | 0.04 to 0.06 | 0.05 to 0.10 | 0; 1 in a run with a profiler |
+| The Forest's intervals are up to 10 times longer, and turns 10 ms apart, on the active gateways | 0.12 | 0.26 | 0 |
+| All control work every 90 ms; standbys too; no compression, no moves; longer timeouts for requests | 0.60 | 0.76 | 0 |
+| The throttle starts with the first sample, and upper layers are shed on full cores | 0.64, 0.72, 0.72 | 0.88, 0.90, 0.90 | 0 |
+| A sudden wait for a core is reported before its interval ends | 0.72, 0.81, 0.68 | 0.91, 0.95, 0.89 | 0 |
+
+In the last run, the coverage was 0.92 before the squeeze, against 0.98 in the others, and most gateways were already throttled.
+So the last step's gain is within the noise. 29 sites with 68% of their need had 0.85 and 0.97, in one run of the fifth row.
+
+The model had misled the first design. It charges mostly for packets, so shedding frames helped. In the real profile of a
+squeezed gateway, frames were about a tenth of the time, and the deflate of control messages alone 14%. The standbys took a third of
+the cores, since the scheduler favours light processes, and they did not count as overloaded. Late frames also failed requests,
+whose repetition was more control work.
+
+Throttled, the gateways need 1.8 to 1.9 cores, and have a quality of 0.85 to 0.87 against 0.93. The throttle at first ended only on cores
+that were 45% idle, and so stayed on after the handshakes of the start. It now ends at 30%, after a time that differs between
+sites. It can still stay on where the unthrottled space would just fit. It is off below 8 other sites, where it was not measured.
+
+In the simulator, eight seeds with 67% of the need have no takeover, a quality of 0.65 to 0.70, and a coverage of 0.87 to 0.91 from
+the start of the squeeze. That coverage is below the 0.94 above, whose scoring window was not reproduced. The simulator has no
+run queue, so its throttle starts after 0.4 s. 256 sites were not run.

@@ -57,8 +57,48 @@ The handshakes of 2,250 viewers take about 14 s, during which the gateway sheds 
 - A successor that resent 300 ms of frames to 750 viewers left gaps of 526 to 733 ms (p99). Without those frames, a viewer's
   gap is about one deadline and one period. With 200 viewers, resending is better: 230 ms.
 
+## Three times the capacity
+
+This section's figures are from a 2.1 GHz Xeon virtual machine whose other 24 cores were busy. There, 324 of 2,250 viewers were
+served after 5 s, and the rest read `timeout`, `no_frames` or `site_down`.
+
+A handshake takes over 1 ms, so 2,250 need more than half of those 5 s. Moving them to another thread was rejected without a
+trial, because the gateway has one core. The profile also showed that a session without frames is not free: with about 2,000 of
+them, heartbeats, polls, statuses and further handshakes left a tenth of the time for frames. So the gateway now refuses before the cryptography.
+A Hello states that it is a viewer's, and the answer is a hint, which the viewer reports as `cpu_full`. The hint is
+unauthenticated like the others, and needs the handshake's random id.
+
+| Step | Served of 2,250 after 5 s |
+| --- | --- |
+| Before | 324, one run |
+| The hint and `NewcomerGate`; Finish before Hello; sessions indexed by instance, since a shared credential made joins quadratic | 923, one run |
+| With the speed changes below, and a gate that closes at a wait of 100 ms instead of 60 | 1,023, 1,076, 1,101 |
+
+The standby still accepts everyone. If it deferred too, it would hold other viewers than the active gateway serves.
+
+## Speed
+
+700 viewers took 0.88 cores before the changes below and 0.66 after, in one alternating pair. The shares are of the protocol
+thread's profile before and after; the changes were not timed separately.
+
+| Change | Share of the profile |
+| --- | --- |
+| Recipients share a frame's segment layout, and transfers come from a pool | Creating segments: 10.3% to 3.0% |
+| `ViewPool` sums the views by differences | Demand and Forest: 6.3% to under 1% |
+| A flat table of permitted recipients, and one decision for a public frame | Access checks and iteration: 3.0% to 0.1% |
+| A view that fits every budget is not valued | Admission in the poll: 2.8% to 1.4% |
+
+Preloading mimalloc into the earlier build gave 0.58 cores against 0.71. The pool was chosen instead, because it adds no
+dependency to the packages. The two were not measured together.
+
+1,000 viewers get at least 99.97% of their frames after 5 s. 1,200 get them only after 7 to 13 s, and mostly without the upper
+layer: their handshakes get only the idle time. Dropping the upper layer saves little, since most costs are for each viewer.
+
 ## What remains
 
-The profile is flat. The largest parts are cache misses on the retained `Transfer` and `OutgoingSegment` of each layer
-(about 8%), their allocation (7%), and the polls of all viewers (10% in overload). One transfer for a whole batch would
-remove most of the first two.
+Sending and AES-GCM are now 28% of the time. Queueing a transfer (10%) and expiring it (6%) miss the cache, because a frame
+visits all viewers before any is sent to. Creating the transfers when a viewer's batch leaves would remove one of those passes.
+
+A gateway's native viewers still do not use `core/last_hop`, so admission and statuses exist twice. That module takes only
+complete frames, so the studio's viewers would lose the forwarding packet by packet, and the costs above are in `core/link`,
+which would stay.
