@@ -33,10 +33,12 @@ void StreamCompleteness::set_required_streams(TimePoint now, std::span<const Str
   }
 }
 
-void StreamCompleteness::record_late_camera(StreamId stream, TimePoint layout_entry_time) {
-  if (layout_entry_time - start_time_ <= kJoinTimeout) return;
+void StreamCompleteness::record_late_camera(StreamId stream, TimePoint layout_entry_time,
+                                            std::optional<TimePoint> removal_time) {
+  const TimePoint start_time = removal_time.value_or(start_time_);
+  if (layout_entry_time - start_time <= kJoinTimeout) return;
   reports_.at(stream).add_gap({.kind = GapKind::kUnverified,
-                               .start_time = start_time_,
+                               .start_time = start_time,
                                .end_time = layout_entry_time,
                                .cause = "the layout lacked the camera"});
 }

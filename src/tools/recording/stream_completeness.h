@@ -31,8 +31,9 @@ class StreamCompleteness {
 
   // An empty list ends the recording.
   void set_required_streams(TimePoint now, std::span<const StreamId> streams);
-  // The layout lacked the camera of a required stream until layout_entry_time, so no viewpoint or wildcard selected it.
-  void record_late_camera(StreamId stream, TimePoint layout_entry_time);
+  // The layout lacked the camera of a required stream from removal_time, or from the start, until layout_entry_time. So
+  // no viewpoint or wildcard selected it.
+  void record_late_camera(StreamId stream, TimePoint layout_entry_time, std::optional<TimePoint> removal_time = {});
   // Call it regularly for each stream of list_subscribed_streams.
   void record_refusal(TimePoint now, StreamId id, const StreamRefusal& refusal);
   // Returns how many of the capture's layers belong in the file.

@@ -71,7 +71,16 @@ void StreamRecorder::follow_layout(TimePoint now) {
   applied_layout_message_ = state.layout_message;
   auto layout = decode_message<SpaceLayout>(state.layout_message);
   if (!layout || source_.set_layout(now, std::move(*layout)) || !options_.viewpoint) return;
-  for (const StreamId stream : list_known_streams()) discovery_times_.try_emplace(stream, now);
+  const std::vector<StreamId> streams = list_known_streams();
+  for (const StreamId stream : streams) discovery_times_.try_emplace(stream, now);
+  // A camera that leaves the layout out of view is judged again when it returns.
+  std::erase_if(discovery_times_, [&](const auto& entry) {
+    const auto& [stream, entry_time] = entry;
+    const bool is_removed = entry_time == kNever && std::ranges::count(streams, stream) == 0 &&
+                            std::ranges::count(required_streams_, stream) == 0;
+    if (is_removed) removal_times_[stream] = now;
+    return is_removed;
+  });
 }
 
 std::vector<StreamId> StreamRecorder::list_known_streams() const {
@@ -126,7 +135,8 @@ void StreamRecorder::update_required_streams(TimePoint now) {
   }
   for (auto& [stream, entry_time] : discovery_times_) {
     if (entry_time >= stop_time_ || (stop_time_ == kNever && now - entry_time < kMaxRankingDelay)) continue;
-    if (std::ranges::count(logged_ranking_, stream) > 0) completeness_.record_late_camera(stream, entry_time);
+    if (std::ranges::count(logged_ranking_, stream) > 0)
+      completeness_.record_late_camera(stream, entry_time, removal_times_[stream]);
     entry_time = kNever;
   }
   std::vector<StreamId> retained = source_.get_avoided_streams();

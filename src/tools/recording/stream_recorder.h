@@ -61,8 +61,9 @@ class StreamRecorder {
   TimePoint stop_time_ = kNever;
   ByteVector applied_layout_message_;
   ByteVector applied_dancers_message_;
-  // When each camera first entered the layout or matched a wildcard; kNever once that has been judged.
+  // When each camera entered the layout or matched a wildcard; kNever once that has been judged.
   std::map<StreamId, TimePoint> discovery_times_;
+  std::map<StreamId, std::optional<TimePoint>> removal_times_;  // When a camera out of view last left the layout.
   std::map<StreamId, std::string> stream_names_;
   std::vector<StreamId> required_streams_;
   std::vector<StreamId> logged_ranking_;
