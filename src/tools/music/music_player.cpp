@@ -7,6 +7,7 @@
 
 #include "core/base/error.h"
 #include "tools/audio/opus_codec.h"
+#include "tools/music/piece_list.h"
 
 namespace viewcast::music {
 
@@ -91,7 +92,7 @@ bool MusicPlayer::apply_request(const Request& request, Duration space_time) {
       break;
     case Action::kTempo:
       if (piece_path_.empty()) throw InputError("no piece is loaded");
-      playhead_.set_tempo(tempos_[playhead_.get_piece_name()] = command.tempo);
+      playhead_.set_tempo(tempos_[piece_path_] = command.tempo);
       break;
     case Action::kCancel:
       if (request.space_time) scheduled_requests_.clear();
@@ -112,7 +113,7 @@ bool MusicPlayer::poll_load(const std::string& selector) {
   }
   if (loading_piece_.wait_for(0s) != std::future_status::ready) return false;
   Piece piece = loading_piece_.get();
-  const auto tempo = tempos_.find(piece.name);
+  const auto tempo = tempos_.find(loading_path_);
   playhead_.set_piece(std::move(piece), tempo != tempos_.end() ? std::optional(tempo->second) : std::nullopt);
   piece_path_ = loading_path_;
   return true;
@@ -132,7 +133,7 @@ nlohmann::json MusicPlayer::get_status(size_t status_index) const {
                         {"error_count", error_count_}};
   if (!pieces_.empty()) {
     const size_t index = status_index % pieces_.size();
-    status["listed_piece"] = {{"number", index + 1}, {"name", pieces_[index].filename().string()}};
+    status["listed_piece"] = {{"number", index + 1}, {"name", get_unique_name(pieces_, index)}};
   }
   if (const auto& tempo = playhead_.get_tempo()) {
     status["beats_per_minute"] = tempo->beats_per_minute;
@@ -165,7 +166,7 @@ std::string MusicPlayer::describe_pieces() {
   pieces_ = list_pieces(paths_);
   std::string text;
   for (size_t index = 0; index < std::min(pieces_.size(), kMaxListedCount); ++index)
-    text += fmt::format("\n{:4} {}", index + 1, osc::format_untrusted_text(pieces_[index].filename().string()));
+    text += fmt::format("\n{:4} {}", index + 1, osc::format_untrusted_text(get_unique_name(pieces_, index)));
   return pieces_.size() > kMaxListedCount ? fmt::format("{}\nand {} more", text, pieces_.size() - kMaxListedCount)
                                           : text;
 }

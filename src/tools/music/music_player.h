@@ -54,7 +54,7 @@ class MusicPlayer {
 
   std::vector<std::filesystem::path> paths_;
   Playhead playhead_;
-  std::map<std::string, Tempo> tempos_;        // By the piece's name.
+  std::map<std::filesystem::path, Tempo> tempos_;
   std::vector<std::filesystem::path> pieces_;  // As of the last load or describe_pieces.
   std::filesystem::path piece_path_;           // Empty without a piece.
   std::multimap<Duration, Request> scheduled_requests_;

@@ -5,10 +5,8 @@
 #include <ogg/ogg.h>
 #include <sndfile.h>
 #include <soxr.h>
-#include <strings.h>
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 #include <fstream>
 #include <functional>
@@ -28,22 +26,7 @@ constexpr int kMinSampleRate = 4000;
 constexpr int kMaxSampleRate = 768'000;
 // Of the length that a file states.
 constexpr Duration kMaxMissingDuration = 1s;
-// The last four are listed so that loading one explains how to convert it.
-constexpr std::array kAudioExtensions{".wav",  ".flac", ".mp3", ".ogg",  ".oga", ".opus", ".aif", ".aiff",
-                                      ".aifc", ".caf",  ".w64", ".rf64", ".m4a", ".aac",  ".mp4", ".wma"};
 constexpr const char* kConversionAdvice = "convert it with `ffmpeg -i FILE -ac 2 piece.flac`";
-
-bool equals_ignoring_case(const std::string& first, const std::string& second) {
-  return strcasecmp(first.c_str(), second.c_str()) == 0;
-}
-
-bool is_audio_file(const fs::directory_entry& entry) {
-  // macOS writes a hidden "._NAME" beside each file on other systems' disks.
-  return !entry.path().filename().string().starts_with('.') && entry.is_regular_file() &&
-         std::ranges::any_of(kAudioExtensions, [&](const char* extension) {
-           return equals_ignoring_case(entry.path().extension(), extension);
-         });
-}
 
 // Converts stereo floats of any rate to the samples of a Piece.
 class Resampler {
@@ -185,48 +168,6 @@ Piece load_piece(const fs::path& path) try {
 } catch (const InputError& error) {
   throw InputError(
       fmt::format("cannot load \"{}\": {}", osc::format_untrusted_text(path.filename().string()), error.what()));
-}
-
-std::vector<fs::path> list_pieces(const std::vector<fs::path>& paths) try {
-  std::vector<fs::path> pieces;
-  for (const fs::path& path : paths) {
-    if (!fs::is_directory(path)) {
-      pieces.push_back(path);
-      continue;
-    }
-    const ptrdiff_t first_index = std::ssize(pieces);
-    for (const fs::directory_entry& entry : fs::directory_iterator(path)) {
-      if (is_audio_file(entry)) pieces.push_back(entry.path());
-    }
-    std::sort(pieces.begin() + first_index, pieces.end());
-  }
-  return pieces;
-} catch (const fs::filesystem_error& error) {
-  throw InputError(fmt::format("cannot list the pieces: {}", error.code().message()));
-}
-
-size_t find_piece(const std::vector<fs::path>& pieces, const std::string& selector) {
-  const auto list_matches = [&](const auto& is_match) {
-    std::vector<size_t> indexes;
-    for (size_t index = 0; index < pieces.size(); ++index) {
-      if (is_match(index)) indexes.push_back(index);
-    }
-    return indexes;
-  };
-  const std::string name = fs::path(selector).filename();
-  for (const std::vector<size_t>& indexes : {
-           list_matches([&](size_t index) { return pieces[index].filename() == name; }),
-           list_matches([&](size_t index) { return equals_ignoring_case(pieces[index].filename(), name); }),
-           list_matches([&](size_t index) { return equals_ignoring_case(pieces[index].stem(), name); }),
-           list_matches([&](size_t index) { return std::to_string(index + 1) == selector; }),
-       }) {
-    if (indexes.size() == 1) return indexes[0];
-    if (indexes.empty()) continue;
-    throw InputError(fmt::format("pieces {} and {} are both named \"{}\"; give the extension or the number",
-                                 indexes[0] + 1, indexes[1] + 1, osc::format_untrusted_text(name)));
-  }
-  throw InputError(fmt::format("no piece has the name or number \"{1}\"; the player has {0}", pieces.size(),
-                               osc::format_untrusted_text(selector)));
 }
 
 }  // namespace viewcast::music

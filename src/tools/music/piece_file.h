@@ -1,4 +1,4 @@
-// Finds and decodes pieces of music, with libsndfile, libmpg123 and libsoxr.
+// Decodes pieces of music, with libsndfile, libmpg123 and libsoxr.
 #pragma once
 
 #include <filesystem>
@@ -21,12 +21,5 @@ struct Piece {
 
 // Decodes the whole file, so that damage is found before the piece plays. Throws InputError, naming the cause.
 Piece load_piece(const std::filesystem::path& path);
-
-// Each of `paths` is a file, or a directory whose audio files are listed by name. Throws InputError.
-std::vector<std::filesystem::path> list_pieces(const std::vector<std::filesystem::path>& paths);
-
-// `selector` is a file's name, with or without its extension and in any letter case, or else its number from 1. A
-// command therefore never names a file outside `pieces`. Returns the index. Throws InputError.
-size_t find_piece(const std::vector<std::filesystem::path>& pieces, const std::string& selector);
 
 }  // namespace viewcast::music

@@ -129,6 +129,36 @@ TEST_F(MusicPlayerTest, ARefusedCommandKeepsThePieceItsTempoAndItsPosition) {
   EXPECT_EQ(player.get_status()["beats_per_minute"], 90);
 }
 
+TEST_F(MusicPlayerTest, DistinguishesEqualNamesByTheirDirectories) {
+  const std::filesystem::path& root = directory_.get_path();
+  for (const std::string name : {"Act 1", "Act 2", "Old"}) {
+    create_directory(root / name);
+    write_piece(name + "/01.wav");
+  }
+  write_piece("Act 2/finale.wav");
+  MusicPlayer player({root / "Act 1", root / "Act 2/"});
+  EXPECT_EQ(player.describe_pieces(), "\n   1 Act 1/01.wav\n   2 Act 2/01.wav\n   3 finale.wav");
+  send_command(player, "load", {"../act 1/01"});
+  send_command(player, "tempo", {90.0});
+  send_command(player, "load", {player.get_status(1)["listed_piece"]["name"].get<std::string>()});
+  send_command(player, "load", {"01.wav"});
+  send_command(player, "load", {"Old/finale.wav"});
+  wait_for_results(player, 5);
+  EXPECT_THAT(results_, ElementsAre("", "", "", HasSubstr("pieces 1 and 2 are both named"), HasSubstr("no piece has")));
+  EXPECT_EQ(player.get_status()["piece_number"], 2);
+  EXPECT_FALSE(player.get_status().contains("beats_per_minute"));
+}
+
+TEST_F(MusicPlayerTest, FindsANameInAnyLetterCaseAndNormalizationForm) {
+  write_piece("E\u0301te\u0301.wav");
+  write_piece("No\xebl.wav");  // Latin-1, which the status has as a replacement character.
+  MusicPlayer player({directory_.get_path()});
+  for (const char* selector : {"\u00c9t\u00e9.wav", "\u00e9t\u00e9", "No\ufffdl.wav", "Ete", ""})
+    send_command(player, "load", {selector});
+  wait_for_results(player, 5);
+  EXPECT_THAT(results_, ElementsAre("", "", "", HasSubstr("no piece has"), HasSubstr("no piece has")));
+}
+
 TEST_F(MusicPlayerTest, MalformedCommandsNameTheirCause) {
   MusicPlayer player({directory_.get_path()});
   const std::vector<std::tuple<std::string, std::vector<osc::Argument>, std::string>> cases{
