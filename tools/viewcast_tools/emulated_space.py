@@ -108,7 +108,11 @@ class EmulatedSpace(contextlib.ExitStack):
         name = wait_until(find_active_name, lambda: f"{site} has no active gateway with a standby")
         testbed_id = self._testbed.process.pid
         for child_id in Path(f"/proc/{testbed_id}/task/{testbed_id}/children").read_text().split():
-            if f"{name}.toml" in Path(f"/proc/{child_id}/cmdline").read_text():
+            try:
+                command_line = Path(f"/proc/{child_id}/cmdline").read_text()
+            except (FileNotFoundError, ProcessLookupError):
+                continue  # The testbed has just reaped a gateway that an earlier call killed.
+            if f"{name}.toml" in command_line:
                 os.kill(int(child_id), signal.SIGKILL)
                 return
         raise ProcessLookupError(name)
