@@ -77,3 +77,26 @@ Its worst viewer has layer 0 of nearly every stream, so none of these rules appl
 share to the power of -1.5 was tried on seeds 21 to 23, for 25 s at a fifth of the rate. The worst viewers went from 0.27, 0.46 and 0.30
 to 0.28, 0.48 and 0.41, and the mean from 0.616 to 0.605. That is far from the target of 0.55 and already costs its one point, so it
 was not kept.
+
+## Result on seeds that guided nothing
+
+The same cut of `flash_crowd`, one run each, against a8ae903b. Its quality also gains from the other changes since that release.
+No run had a violation. **The worst viewer's 0.15 is missed on every seed, and the switch's 2 s on two of three.**
+
+| Seed | Quality | Worst viewer | `switch_ms` p50 | `switch_ms` p99 | `blank_ms` p99 |
+| --- | --- | --- | --- | --- | --- |
+| 31 | 0.521; 0.610 | 0; 0 | 554; 287 | 8,372; 2,305 | 8,116; 7,761 |
+| 32 | 0.562; 0.649 | 0; 0.02 | 562; 266 | 7,840; 1,992 | 7,473; 3,065 |
+| 33 | 0.543; 0.507 | 0; 0.02 | 537; 444 | 4,063; **7,302** | 5,655; 3,194 |
+
+On seed 33 six viewers never got their top rank, which was the same camera. Why its tree did not reach them was not traced. On seed 31
+the blank viewers share a downlink of 9 streams with 80 others, and the deficit's limit of 31 is probably below its price. The report
+does not yet list the viewers that no path can serve. The whole scenario, with its crash, was not run again.
+
+On real processes, one run each, a8ae903b and then this design:
+
+| Case | Quality | Worst viewer | Longest blank, ms |
+| --- | --- | --- | --- |
+| A viewer with a local stream, against 16 second ranks | 0.96; 0.69 | 0.33; 0.67 | 8,000; 80 |
+| Five viewers of three streams, on a downlink for two | 0.80; 0.71 | 0; 0.57 | 16,000; 1,001 |
+| A new space of four thin sites with constant views | 0.47; 0.48 | 0.18; 0.18 | 1,033; 822 |
