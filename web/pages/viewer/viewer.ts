@@ -131,7 +131,7 @@ class ViewerPage {
     showDetails(getParameter("panels") === "details");
     getElement("show-details").onclick = () => showDetails(getElement("details").hidden);
     getElement("mirror").onclick = () => this.#setMirror(getParameter("mirror") !== "on");
-    getElement("dashboard-link").hidden = isGuestToken(loadToken());
+    for (const id of ["takes-link", "dashboard-link"]) getElement(id).hidden = isGuestToken(loadToken());
     streamCountInput.oninput = () => (this.#isStreamCountEdited = true);
     streamCountInput.onchange = () => setParameters({ streams: streamCountInput.value });
     const isIndependent = getParameter("sync_scope") === "independent";
