@@ -56,3 +56,17 @@ Two more failures:
   the audience got almost nothing. It now requests only admitted layers. The loss is 0.8 with 1,000 spectators, which is within the noise of the first figure.
 - At full rates the audience's coverage was 0.85. An edge took its spectators for viewers behind one shared line, and limited them together.
   `SharedHopLimiter` is off on edges, and the coverage is 0.995.
+
+At the full rates, 100 spectators that rank all cameras evenly cost `studio_day` -0.2 points on average over five seeds, from -2.5 to
+1.2. With only layer 0 for the audience the mean is -1.0, and without the budget 0.0. So one seed says little.
+
+1,000 spectators at the full rates cost it 2.3, 1.5, 1.6 and 0.4 points on seeds 1 to 4, which misses the limit of 1. The cause is not
+traced. The audience's upper layers are the first suspect, since withholding them gained 0.8 points above. Such a run takes 13 CPU-minutes.
+
+## Inter-coded streams
+
+- **A new stream froze the view for 390 ms.** The edge withheld its dependent frames, so the playout saw no progress and waited. The edge
+  now sends them, and the gap is 76 ms, or 167 ms if the new studio is 100 ms further away. Telling the playout not to wait was rejected: it
+  would then overtake a distant studio's key frame. A stream that no edge has yet still costs the round trip to its studio, up to 360 ms.
+- **A spectator of whole frames could wait for ever.** The limit counted from each layer's newest key frame, and periodic ones that never
+  coincide kept it shut. It now counts from the last key frame of all layers, and is 1 s as for layer 0. Audience seed 121 found this.

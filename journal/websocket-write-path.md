@@ -68,3 +68,15 @@ Model-labelled, and by reading only. The nonce is the sequence number under one 
 count stays below the limit of RFC 8446. OpenSSL cannot send under the same key: tickets are off, the writer starts only if the
 last handshake step sent nothing, and OpenSSL's later output is discarded. That also discards its fatal alerts, so a client that
 sends a damaged record sees only a closed connection. No defect was found. This is no substitute for a security audit.
+
+## The record writer by itself
+
+One build with `RecordWriter`, and one that leaves every record to OpenSSL, ran at the same time on idle cores, with windows of 10 s.
+
+| Gbit per CPU-second on one core | `RecordWriter` | OpenSSL | Nchan |
+| --- | --- | --- | --- |
+| 1,250 spectators of 3 Mbps, three runs | 5.54, 5.99, 6.14 | 4.56, 4.85, 5.06 | 5.12, 5.29, 5.36 |
+| 450 of 12 Mbps, two runs | 9.31, 9.79 | 7.53, 7.78 | Not run |
+
+It gains 24%, so it stays. Twice Nchan's figure would leave 19 µs for an instant, against a floor of 16 µs and today's 33 µs. A profile
+with sound has 40% in the kernel, 8% each in AES-GCM and `make_schedule`, and no other function above 3%. That goal was not attempted.
