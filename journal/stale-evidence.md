@@ -38,3 +38,16 @@ stream is `granted`. The checker samples the paths every 10 ms, misses those 6 m
 A site knows the clock error only of the sites that it has a session with. If only a more distant relay has a coarse clock, a
 stated delay can still be too high. Carrying the sum of the hops' errors in each route would be exact. We built that and
 removed it: it cost 8 frames in `AsymmetryThatEndsGraduallyBreaksNoPromise`, for a reason that we did not trace.
+
+## Status changes
+
+A viewer's status changes more often than in 0.4.0 because every dropped frame of a higher rank now has a status, `frame_missing`,
+and then a grant. In three real runs of `gateway_crash`, that cause was 41 to 46% of all refusals, and lack of capacity nearly all
+of the rest. A hold time would bring back the absences without a status, so nothing was changed.
+
+## Liveness failures
+
+We classified 15 failures of quality from their statuses. In 8, a stream stays refused with `clock_error` although the run without
+faults delivers more: all have a site without a fine reference. In 2, an outside viewer is refused on an uplink of 2 Mbps. None is
+fixed. One slow recovery (68000137) is a viewer that lost the active gateway within 2 s of its own restart, during which a standby
+does not count it.

@@ -1,11 +1,9 @@
 #include "lab/simulator/site_simulator.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "platform/runtime/udp_host.h"
-
-#include <algorithm>
-#include <utility>
 
 namespace viewcast::simulator {
 namespace {
