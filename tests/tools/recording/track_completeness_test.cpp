@@ -136,6 +136,14 @@ TEST_F(TrackCompletenessTest, TheTimeBetweenTwoPublishersIsUnverified) {
               ElementsAre("a/cues has a gap, unverified from 4.00 to 5.00 s (the publisher restarted)"));
 }
 
+TEST_F(TrackCompletenessTest, AMessageOfANewEpochLeavesTheTimeBeforeItUnverified) {
+  record_message(1s);
+  ++epoch;
+  sequence = 0;
+  record_message(9s);
+  EXPECT_THAT(finish_recording().failures, ElementsAre(HasSubstr("unverified from 1.00 to 9.00 s")));
+}
+
 TEST_F(TrackCompletenessTest, APatternWithoutATrackFails) {
   start_recording({"*/cues", "*/music"});
   EXPECT_THAT(finish_recording().failures, ElementsAre(HasSubstr("*/music has no message")));
@@ -157,6 +165,15 @@ TEST_F(TrackCompletenessTest, AnUnreachableSiteFailsOnlyAPatternThatMayMatchAnUn
     record_sites(2s, 4100ms, {"a", "b"}, {site_name});
     EXPECT_EQ(finish_recording().failures.size(), failure_count) << pattern << " " << site_name;
   }
+}
+
+TEST_F(TrackCompletenessTest, ShortOutagesOfASiteAreNotAdded) {
+  start_recording({"*/cues"});
+  for (const Duration time : {0s, 2s, 4s}) {
+    record_sites(time, time + 400ms, {"a", "b"}, {});
+    record_sites(time + 500ms, time + 1900ms, {"a", "b"}, {"b"});
+  }
+  EXPECT_THAT(finish_recording().failures, IsEmpty());
 }
 
 TEST_F(TrackCompletenessTest, TheVerdictNamesTheSitesThatAWildcardCovers) {
