@@ -6,6 +6,8 @@
 namespace viewcast {
 namespace {
 
+constexpr Duration kMaxRedialTime = 4s;  // ServerDialer's longest delay, and a handshake.
+
 // Browsers delay a nested timer by at least 4 ms. The core adds the delay of polls that it measures.
 constexpr Duration kWakeupMargin = 6ms;
 constexpr size_t kMaxFrameRecordSize = kMaxFrameSize + 512;
@@ -74,7 +76,14 @@ BrowserViewer::Error BrowserViewer::receive_record(TimePoint now, PeerId socket,
   if (record.type == RecordType::kEnd && !record.content.empty()) {
     const SessionEndReason reason{record.content[0]};
     sockets_.on_end(socket, *session.hello, reason);
-    if (core_ && reason == SessionEndReason::kAccessEnded) core_->set_access_denied(true);
+    if (core_ && reason == SessionEndReason::kAccessEnded) {
+      core_->set_access_denied(true);
+    } else if (core_ && reason != SessionEndReason::kUpstreamLost) {
+      const SiteId site = make_site_id(session.hello->site_name);
+      core_->record_server_refusal(
+          reason == SessionEndReason::kCpuFull ? RefusalDetail::make_cpu_full(site) : RefusalDetail(),
+          now + kMaxRedialTime);
+    }
     const ByteSpan text = record.content.subspan(1);
     return text.empty() ? format_end_reason(reason) : std::string(text.begin(), text.end());
   }

@@ -83,6 +83,8 @@ class ViewerCore::Implementation {
   bool is_access_denied_ = false;
   TimePoint deferral_end_time_ = kDistantPast;  // Covers the setup of the session that follows a deferral.
   bool is_handshake_deferred_ = false;
+  std::optional<RefusalDetail> server_refusal_;
+  TimePoint server_refusal_end_time_ = kDistantPast;
   PeerId followed_gateway_ = PeerId::kNone;
   bool are_stream_states_stale_ = false;
   bool is_request_stale_ = false;
@@ -188,6 +190,10 @@ void ViewerCore::Implementation::follow_active_gateway() {
     return now_ - gateway.last_receive_time <= kObservationLifetime;
   });
   are_stream_states_stale_ |= std::exchange(is_site_down_, is_site_down) != is_site_down;
+  if (server_refusal_ && now_ >= server_refusal_end_time_) {
+    server_refusal_.reset();
+    are_stream_states_stale_ = true;
+  }
   const bool is_deferred = now_ < deferral_end_time_;
   are_stream_states_stale_ |= std::exchange(is_handshake_deferred_, is_deferred) != is_deferred;
   if (peer != followed_gateway_ || are_stream_states_stale_) {
@@ -218,6 +224,11 @@ void ViewerCore::Implementation::apply_stream_states(const ViewStatus* status) {
       playout_.set_gateway_status(
           now_,
           {.stream = stream, .state = StreamState::kOffline, .detail = RefusalDetail::make_not_permitted(stream.site)});
+    } else if (is_site_down_ && server_refusal_) {
+      const bool has_cause = server_refusal_->cause != RefusalCause::kNone;
+      playout_.set_gateway_status(now_, {.stream = stream,
+                                         .state = has_cause ? StreamState::kNoBandwidth : StreamState::kJoining,
+                                         .detail = *server_refusal_});
     } else if (status == nullptr && is_handshake_deferred_) {
       playout_.set_gateway_status(now_, {.stream = stream,
                                          .state = StreamState::kNoBandwidth,
@@ -374,6 +385,13 @@ void ViewerCore::discard_frames(TimePoint now) {
 void ViewerCore::set_handshake_deferred(bool is_deferred) {
   Implementation& self = *implementation_;
   self.deferral_end_time_ = is_deferred ? kNever : std::min(self.deferral_end_time_, self.now_ + kObservationLifetime);
+}
+
+void ViewerCore::record_server_refusal(const RefusalDetail& detail, TimePoint end_time) {
+  Implementation& self = *implementation_;
+  self.server_refusal_ = detail;
+  self.server_refusal_end_time_ = end_time;
+  self.are_stream_states_stale_ = true;
 }
 
 void ViewerCore::set_access_denied(bool is_denied) {

@@ -62,6 +62,9 @@ class ViewerCore {
   void set_access_denied(bool is_denied);
   // While an overloaded gateway defers the handshake and no other is active, streams are refused with kCpuFull.
   void set_handshake_deferred(bool is_deferred);
+  // A server that refuses the viewer is not down. Until `end_time`, when the host will have dialed it again, `detail`
+  // replaces kSiteDown. It may have no cause.
+  void record_server_refusal(const RefusalDetail& detail, TimePoint end_time);
   // Returns the time of the next call.
   TimePoint advance(TimePoint now);
 

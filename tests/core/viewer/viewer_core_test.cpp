@@ -230,6 +230,17 @@ TEST_F(ViewerCoreTest, ADeferredHandshakeIsALackOfCapacity) {
   EXPECT_THAT(run_for(490ms), testing::Contains("status nyc/1 bandwidth"));
 }
 
+TEST_F(ViewerCoreTest, AServerThatRefusesTheViewerIsNotDownUntilItsRefusalExpires) {
+  silence_times_ = {{kFirst, now_}, {kSecond, now_}};
+  run_for(1100ms);
+  core_.record_server_refusal(RefusalDetail::make_cpu_full(make_site_id("nyc")), now_ + 3s);
+  set_ranking({"nyc/1"});
+  const auto events = run_for(2900ms);
+  EXPECT_THAT(events, testing::Contains("status nyc/1 bandwidth"));
+  EXPECT_THAT(events, testing::Not(testing::Contains("status nyc/1 unreachable")));
+  EXPECT_THAT(run_for(2s), testing::Contains("status nyc/1 unreachable"));
+}
+
 TEST_F(ViewerCoreTest, IgnoresAnAcknowledgementOfAViewThatWasNeverSent) {
   set_ranking({"nyc/1"});
   acknowledge_everywhere(7);
