@@ -100,3 +100,10 @@ On real processes, one run each, a8ae903b and then this design:
 | A viewer with a local stream, against 16 second ranks | 0.96; 0.69 | 0.33; 0.67 | 8,000; 80 |
 | Five viewers of three streams, on a downlink for two | 0.80; 0.71 | 0; 0.57 | 16,000; 1,001 |
 | A new space of four thin sites with constant views | 0.47; 0.48 | 0.18; 0.18 | 1,033; 822 |
+
+## A cover that outlived an outage
+
+With the cover, `ended_outage_leaves_viewer_blank` failed in 6 of 6 runs: two viewers kept their raised bids for the stream that had
+covered them during an outage. Ending a viewer's membership while two sites grant it streams gave the blank viewer 107 of 150 frames,
+because the others then bid for their old cover again. Preferring a granted stream among covers of equal value gave 150. The tables
+above precede both changes.

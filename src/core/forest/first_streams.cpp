@@ -18,6 +18,7 @@ constexpr float kMaxLocalExponent = 4.99F;
 constexpr float kMaxLargeSpaceExponent = 2.99F;
 // Of a member's value, for a stream that would replace its granted one.
 constexpr float kTargetShare = 0.8F;
+constexpr float kMaxWeight = 1;  // Of a rank.
 
 struct Member {
   const RemoteView* view = nullptr;
@@ -27,6 +28,13 @@ struct Member {
 bool is_blank(const RemoteView& view) {
   return !view.streams.empty() && std::ranges::all_of(view.streams, [](const RemoteStream& stream) {
     return stream.state == GrantState::kRefused;
+  });
+}
+
+bool has_grants_from_two_sites(const RemoteView& view) {
+  const auto first = std::ranges::find(view.streams, GrantState::kGranted, &RemoteStream::state);
+  return std::any_of(first, view.streams.end(), [&](const RemoteStream& stream) {
+    return stream.state == GrantState::kGranted && stream.stream.site != first->stream.site;
   });
 }
 
@@ -45,12 +53,13 @@ std::vector<std::optional<StreamId>> cover_members(std::span<const Member> membe
     for (const RemoteStream& stream : members[index].view->streams) rankers[stream.stream].emplace_back(index, &stream);
   }
   std::vector<std::optional<StreamId>> cover(members.size());
-  // The values of the uncovered members, and then their weights.
+  // The values of the uncovered members, and then their weights. Among equal values, a granted stream stays.
   const auto compute_gain = [&](StreamId stream) {
     std::pair gain(0.F, 0.F);
     for (const auto& [index, entry] : rankers.at(stream)) {
       if (!cover[index] && is_eligible(*entry, kInfiniteCost))
-        gain = {gain.first + members[index].value, gain.second + entry->weight};
+        gain = {gain.first + members[index].value,
+                gain.second + entry->weight + (entry->state == GrantState::kGranted ? kMaxWeight : 0)};
     }
     return gain;
   };
@@ -97,7 +106,7 @@ bool FirstStreams::update_bids(Duration elapsed, std::span<const RemoteView> vie
     const float value = kBlankCost * std::exp2(std::floor(exponent));
     if (is_large_space) {
       blank_costs[view.viewer] = value;
-    } else {
+    } else if (!has_grants_from_two_sites(view)) {
       members.push_back({&view, value});
     }
   }

@@ -6,7 +6,7 @@
 //
 // These *members* take as few copies as they can. They bid for a greedy cover of their views by granted streams, and a
 // little less for a cover by the streams that they could afford. A better cover is therefore granted before the old one
-// is released.
+// is released. A viewer is no member while two sites grant it streams: the cover could otherwise keep the scarcer one.
 //
 // A large space has so many blank viewers at once that they would only outbid each other, and a cover would leave
 // cameras of a popular source without a tree. There the blank cost only doubles twice.
