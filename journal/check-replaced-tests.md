@@ -44,7 +44,7 @@ browser gets it as a whole.
 - **`scripted_viewer_test.ts`.** Every other assertion is unchanged, and its mocks deliver the same events.
 - **Stored schedules,** compared field by field with a script. The only change in 112 of them is `wall_clock_error_ms: null`, their
   former default. Each fixed known issue's seed is among the regressions, except that of the deleted 5 s rule.
-- **All other tests that changed after 632cf11a.** The checker's timelines apply only to independent playout, and add a rule.
+- **All other tests that changed from 632cf11a to 931f1026.** The checker's timelines apply only to independent playout, and add a rule.
   `SuddenLongTurnsCauseNoTakeover` tests the purpose of the deleted heartbeats. A long label of a take is now truncated instead of
   refused, and its test states the length. The fault search and the audit did not change.
 - Three cases lost their `intermittent` mark, and their authors report 20 or 24 passing runs. `browser_stays_blank_after_dip`
