@@ -107,3 +107,30 @@ A loop that is under 40% busy now uses 0.5 ms, and one that is 60% busy the old 
   value, but an instant waits for its lowest rank too.
 - **`studio_day`** spends 60 ms in queues and 20 in detours, on uplinks that are full. Three times the planner's latency cost, and the
   same cost for queueing, took its median from 85 to 71 ms for one point of quality. That was not kept.
+
+## On real processes, with new seeds
+
+The tuning runs ended after at most 21 s, before `dancer_day`'s crash. These are whole runs of seeds 701, 702 and 703, one each, alternating
+with 632cf11a. **No quiet machine was available:** the emulator's lateness exceeded 2 ms at the 99th percentile in all of them. No run had a violation.
+
+| 8 cores of a loaded machine | before | after |
+| --- | --- | --- |
+| `dancer_day`, added latency p50 | 42, 34, 29 | 39, 28, 23 |
+| its p99 | 140, 149, 128 | 158, 160, 147 |
+| its layer drops | 32, 30, 24 | 47, 35, 27 |
+| `ensemble_day`, quality | 0.63, 0.92, 0.98 | 0.73, 0.97, 0.80 |
+| its layer drops | 1,450, 722, 298 | 1,219, 425, 984 |
+| `studio_day_scalable`, 25 s, layer drops | 203, 332, 281 | 385, 247, 217 |
+
+The median of `dancer_day` improved, but its tail and its drops were worse in all three pairs. On seed 703, four fifths of the drops came in the two
+seconds after the crash. Probably a source that sends more copies directly has more to catch up after a takeover or a stall; that is not traced.
+
+A second machine took 90 to 210 CPU-seconds from five of six runs, which ruled out a comparison. The undisturbed run had the changes, on seed 703:
+
+| | quality | layer drops | added latency p50, p99 |
+| --- | --- | --- | --- |
+| `dancer_day` | 0.998 | 11 | 17, 113 |
+| `ensemble_day` | 0.994 | 125 | 60, 108 |
+| `studio_day_scalable` | 0.894 | 87 | 100, 211 |
+
+The backlog after a takeover is the next thing to remove.
