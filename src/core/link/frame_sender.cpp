@@ -179,10 +179,9 @@ void FrameSender::finish_sources(TimePoint now, Transfer& transfer, OutgoingSegm
 
 void FrameSender::send_padding(TimePoint now, size_t byte_count) {
   const size_t mtu = mtu_prober_.get_mtu();
-  for (size_t sent_bytes = 0; sent_bytes < byte_count; sent_bytes += mtu) {
-    if (mtu > kBaseMtu) history_.add_large_padding(now, path_.get_next_packet_number());
-    path_.send_padding(now, mtu, false);
-  }
+  // A probe may overflow a queue, which drops the later packets of its trains whatever their size.
+  if (mtu > kBaseMtu && byte_count > 0) history_.add_large_padding(now, path_.get_next_packet_number());
+  for (size_t sent_bytes = 0; sent_bytes < byte_count; sent_bytes += mtu) path_.send_padding(now, mtu, false);
 }
 
 void FrameSender::receive_nack(TimePoint now, const NackChunk& nack) {
