@@ -8,7 +8,7 @@ stated a figure that no running process could have renewed or refuted. Each has 
 
 | Seed | Cause | Change |
 | --- | --- | --- |
-| 66003294 | Only lost frames revealed a smaller MTU. A link that was too slow for any stream carried only probes, all of which were too large, so it stayed `link_full` until the MTU returned | Lost padding counts toward the black-hole signal |
+| 66003294 | Only lost frames revealed a smaller MTU. A link that was too slow for any stream carried only probes, all of which were too large, so it stayed `link_full` until the MTU returned | The first packet of each train of padding counts toward the black-hole signal. Counting all of them raised false alarms |
 | 63001139 | The model of a shared line, with a share of 2%, predicts a queue below the jitter. No probe could show that the line had recovered | That model needs a share of a tenth. With other seeds, 3 of 12 runs failed before and 0 of 24 after |
 | 65002387 | A neighbour that follows this gateway's sibling sends it no routes, so its last route from a dead source stayed | The routes of such a neighbour do not count |
 | 66001919 | A resumed gateway stated a quote from before its pause, although the source was cut off | For 1.5 s after its start or a stall, a capacity cause needs a new packet from the source |
@@ -25,6 +25,7 @@ Fresh seeds, and other seeds for a stored schedule, then showed these:
 | 67000238 | A viewer of whole frames observed lateness only in the last layer. A late middle layer left it with `no_frames` | Every required layer counts |
 | `thin_relay_answers_no_request`, 1 of 8 seeds | A route that missed the deadline only by the clock margin was `path_too_long`, with a relay's queue in its figure | It is `clock_error` |
 | The same, 2 of 12 seeds | The only relay's heartbeats were late on its full uplink, and every source behind it was `site_down` | A relay's route counts for 1.45 s after its last packet |
+| `grant_on_a_full_link_delivers_nothing`, after changes of routing | A downlink fell to one stream's rate, one sender's estimate lagged by 5 s, and the receiver stated `no_frames`. Its queue was no evidence, since the base delay absorbs a standing queue within 1 s | A source's grant that loses a fifth of its frames on a short, lossless link is `link_full` |
 | 68000361 | The delay of a route of three hops had the errors of three pairs of coarse clocks, and only one was subtracted | The coarsest known error is subtracted for each hop |
 | The same, after that change | A full uplink stood while the route was lost, so nothing compared the route with a viewer's own deadline | A capacity cause needs a route from the source |
 | 68000529 | A new viewer got the `path_too_long` of another viewer's deadline after the wait of 100 ms | The gateway tests the stated delay against each viewer's deadline. The wait is deleted |

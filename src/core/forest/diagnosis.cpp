@@ -11,6 +11,7 @@ namespace {
 
 // At 15 frames per second, this is 3 frames in 10 s.
 constexpr double kMinFrameLossRatio = 0.02;
+constexpr double kMinDroppedFrameRatio = 0.2;
 // The loss estimate of a slow link also counts the few packets that an outage or a full queue drops at its start, and
 // loss repair delivers nearly every frame below this figure. The dashboard has the same threshold.
 constexpr uint8_t kMinHarmfulLossPercent = 5;
@@ -151,6 +152,20 @@ std::optional<RefusalDetail> find_slow_queue(const SiteState& site, const TreeNo
   return describe_resource(site, request.parent, *quote, /*is_link=*/false);
 }
 
+// The link from the source, if the source has granted the track and many of its frames are missing, although the link
+// takes at most half of the deadline and has no harmful loss. Only a full queue drops those frames, and the receiver
+// observes that before the sender's estimate falls.
+std::optional<RefusalDetail> find_dropping_link(const SiteState& site, const TreeNode& node) {
+  const SiteId source = node.track.site;
+  const Quote* quote = find_quote(site, source);
+  if (quote == nullptr || quote->loss_percent >= kMinHarmfulLossPercent || !node.subscription.is_granted() ||
+      node.subscription.get_request()->parent != source || find_last_hop(site, source) != source ||
+      node.subscription.get_meter().get_loss_ratio() < kMinDroppedFrameRatio ||
+      get_min_delay(site, source, node.descriptor).value_or(kMaxTrackDelay) > node.demand.deadline_delay / 2)
+    return std::nullopt;
+  return describe_resource(site, source, *quote, /*is_link=*/true);
+}
+
 // The neighbours of a failed source notice it one by one, and until the last has, their routes replace each other.
 bool has_unsettled_route(const SiteState& site, TimePoint now, SiteId source) {
   const auto entry = site.routes.find(source);
@@ -287,8 +302,9 @@ TrackStatus explain_silence(const SiteState& site, TimePoint now, const TreeNode
   const bool is_still_full = search.full_resource.site == last_hop &&
                              now < search.full_resource_time + kCapacityRefusalLifetime &&
                              node.subscription.get_meter().get_arrival_time() < search.full_resource_time;
+  if (is_still_full) refusal.detail = search.full_resource;
   refusal.detail =
-      find_full_resource(site, node, last_hop).value_or(is_still_full ? search.full_resource : refusal.detail);
+      find_full_resource(site, node, last_hop).value_or(find_dropping_link(site, node).value_or(refusal.detail));
   return refusal;
 }
 
