@@ -52,3 +52,10 @@ We classified 15 failures of quality from their statuses. In 8, a stream stays r
 faults delivers more: all have a site without a fine reference. In 2, an outside viewer is refused on an uplink of 2 Mbps. None is
 fixed. One slow recovery (68000137) is a viewer that lost the active gateway within 2 s of its own restart, during which a standby
 does not count it.
+
+## An open false reason
+
+In 71005980 a viewer changes its view three times within 0.2 s, to a camera that captures 32 ms after the one that it shows. It
+stays on the old view for the remaining 7 s, and states `no_frames`, although its gateway receives the new stream. We suspect that
+each instant of the old view uses up the tick before the new frame arrives, and that no instant waits for a refused stream. The
+schedule also fails on 2501469a, before the changes of routing.
