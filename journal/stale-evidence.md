@@ -53,9 +53,9 @@ faults delivers more: all have a site without a fine reference. In 2, an outside
 fixed. One slow recovery (68000137) is a viewer that lost the active gateway within 2 s of its own restart, during which a standby
 does not count it.
 
-## An open false reason
+## A viewer that stayed on its old view
 
-In 71005980 a viewer changes its view three times within 0.2 s, to a camera that captures 32 ms after the one that it shows. It
-stays on the old view for the remaining 7 s, and states `no_frames`, although its gateway receives the new stream. We suspect that
-each instant of the old view uses up the tick before the new frame arrives, and that no instant waits for a refused stream. The
-schedule also fails on 2501469a, before the changes of routing.
+In 71005980 a viewer changed its view to a camera that captures half a period after the one that it showed. It stayed on the old
+view, and stated `no_frames`. Both rigs drifted by 1,000 ppm, so each tick began 0.07 ms after the previous one had ended, and every
+frame of the new camera fell into that gap. A tick now starts at the previous one's end if a frame lies in a gap of under 1 ms. Our
+first guess, that no instant waits for a refused stream, was wrong.

@@ -320,6 +320,13 @@ void Synchronizer::record_instant(TimePoint now, const Tick& tick, PlayoutStream
     next_start = std::min(next_start, tick.end);  // Another stream may have captured just after the tick.
     group_ranges.clear();
   }
+  // Drift leaves a gap between two ticks. A camera with the same drift would have every frame in that gap.
+  constexpr Duration kMaxDriftGap = 1ms;
+  const auto has_frame_in_gap = [&](const PlayoutStream* stream) {
+    return !has_frame(tick, stream->buffer) && stream->buffer.has_frame_before(next_start);
+  };
+  if (!is_per_site && next_start < tick.end + kMaxDriftGap && std::ranges::any_of(live_streams, has_frame_in_gap))
+    next_start = std::min(next_start, tick.end);
   position_ = std::max(position_, next_start);
   last_tick_end_ = tick.end;
 
