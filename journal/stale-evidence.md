@@ -59,3 +59,13 @@ In 71005980 a viewer changed its view to a camera that captures half a period af
 view, and stated `no_frames`. Both rigs drifted by 1,000 ppm, so each tick began 0.07 ms after the previous one had ended, and every
 frame of the new camera fell into that gap. A tick now starts at the previous one's end if a frame lies in a gap of under 1 ms. Our
 first guess, that no instant waits for a refused stream, was wrong.
+
+## Searches
+
+| First seed | Commit | Schedules | Safety | False reasons | Liveness |
+| --- | --- | --- | --- | --- | --- |
+| 66000000 | e785dd7a | 10,000 | 0 | 6 | 22 |
+| 71000000 | 4de2d4b7 | 10,000 | 0 | 1, fixed above | 29 |
+
+A further search from seed 72000000, on 2fdac5a8, found one false reason that is open. In 72000687, `late_frames` states the
+estimated age of 114 ms, on a route of 161 ms whose return takes 62 ms. Without a time source, only an interval of ages is proved.
