@@ -134,3 +134,23 @@ A second machine took 90 to 210 CPU-seconds from five of six runs, which ruled o
 | `studio_day_scalable` | 0.894 | 87 | 100, 211 |
 
 The backlog after a takeover is the next thing to remove.
+
+## Against the release
+
+a8ae903b and d332f69b ran alternately on the testbed, on generator seeds 811 to 813, with the three scenarios side by side on 8, 10 and
+14 of 32 cores. They used 13 to 15 cores together, and d332f69b 9% more CPU time. No run had a violation. The machine's host withheld
+14 to 23 CPU-seconds from both runs of seed 812 and from the release's run of seed 813.
+
+| Seeds 811, 812, 813 | a8ae903b | d332f69b |
+| --- | --- | --- |
+| `dancer_day`, added latency p50 | 34, 37, 40 | 27, 45, 40 |
+| its p99 | 131, 166, 163 | 131, 181, 173 |
+| its layer drops | 33, 53, 52 | 29, 119, 65 |
+| `ensemble_day`, quality | 0.995, 0.972, 0.964 | 0.994, 0.872, 0.969 |
+| its layer drops | 111, 212, 229 | 89, 524, 184 |
+| `gateway_crash`, longest blank | 684, 709, 604 | 472, 788, 407 |
+| its switch p99 | 783, 628, 535 | 528, 770, 578 |
+
+**This establishes no gain.** Only seed 811 was undisturbed, and it is slightly better. With late wakeups the new code is worse than the
+release, which may be the price of the shorter turns or of the parity. Each change has to be measured by itself, with one scenario at a
+time, and removed unless it gains.
