@@ -40,6 +40,9 @@ endif()
 file(GLOB subdirectory_lists CONFIGURE_DEPENDS src/*/*/CMakeLists.txt tests/*/CMakeLists.txt tests/*/*/CMakeLists.txt
      */CMakeLists.txt)
 list(FILTER subdirectory_lists EXCLUDE REGEX "^${PROJECT_SOURCE_DIR}/build")
+# The cases wait for the tests of all other directories, so theirs is added last.
+list(REMOVE_ITEM subdirectory_lists ${PROJECT_SOURCE_DIR}/tests/case_runner/CMakeLists.txt)
+list(APPEND subdirectory_lists ${PROJECT_SOURCE_DIR}/tests/case_runner/CMakeLists.txt)
 if(NOT VIEWCAST_BUILD_TESTS)
   list(FILTER subdirectory_lists EXCLUDE REGEX "^${PROJECT_SOURCE_DIR}/tests/")
 endif()

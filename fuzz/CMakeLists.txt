@@ -2,6 +2,7 @@
 option(VIEWCAST_BUILD_FUZZERS "Build the fuzz targets; needs Clang, and fuzzer-no-link in VIEWCAST_SANITIZERS" OFF)
 
 file(GLOB module_lists ${PROJECT_SOURCE_DIR}/src/*/*/CMakeLists.txt)
+list(FILTER module_lists EXCLUDE REGEX "/cli/")
 list(TRANSFORM module_lists REPLACE "^.*/([^/]+)/CMakeLists.txt$" "$<TARGET_NAME_IF_EXISTS:viewcast_\\1>" OUTPUT_VARIABLE modules)
 
 add_custom_target(fuzzers)

@@ -1,14 +1,12 @@
 // An edge's parent, its child and a native viewer send it arbitrary control messages and frames, after valid ones that
-// make it serve. The input is a sequence of: peer and milliseconds to wait (1 byte), topic (1 byte), message size
-// (1 byte), message.
+// make it serve.
 #include "core/base/error.h"
 #include "core/edge/edge.h"
-#include "core/gateway/gateway_network.h"
+#include "peer_messages.h"
 
 namespace viewcast::gateway_test {
 namespace {
 
-constexpr size_t kMaxMessageCount = 40;
 constexpr SocketAddress kParentAddress = make_address(0, 51);
 
 Identity make_edge_identity(uint16_t index) {
@@ -44,17 +42,7 @@ void run_input(ByteSpan input) {
   viewer.send_state(Topic::kViewRequest, ViewRequest{.view_id = 1, .ranking = {make_stream(0, 0)}});
   network.run_for(50ms);
   VIEWCAST_ASSERT(node.edge.get_state() == EdgeState::kServing);
-  for (size_t count = 0; input.size() >= 3 && count < kMaxMessageCount; ++count) {
-    ScriptedPeer& peer = *peers.at(input[0] % peers.size());
-    const ByteSpan message = input.subspan(3, std::min<size_t>(input[2], input.size() - 3));
-    if (input[1] == 0) {
-      peer.publish_frame(make_stream(message.size() % 2, 0), message.size() % 3 == 0);
-    } else {
-      peer.transport.set_state(peer.get_time(), peer.gateway, Topic{input[1]}, message);
-    }
-    network.run_for(Duration(2ms) + (input[0] / peers.size() * 1ms));
-    input = input.subspan(3 + message.size());
-  }
+  send_peer_messages(network, peers, input);
   network.run_for(300ms);
   std::ignore = node.edge.get_status(node.get_time());
 }

@@ -6,6 +6,7 @@
 
 #include "core/forest/forest.h"
 #include "idle_forest_listener.h"
+#include "lab/baselines/baseline_policies.h"
 
 namespace viewcast {
 namespace {
@@ -32,7 +33,7 @@ void run_input(ByteSpan input) {
   if (input.empty()) return;
   IdleForestListener listener;
   const auto policy = static_cast<Policy>(input[0] % (static_cast<int>(Policy::kPlanned) + 1));
-  Forest forest({.site = kSite, .policy = policy}, listener);
+  Forest forest({.site = kSite, .policy = policy, .baseline_factory = make_baseline_policy}, listener);
   TimePoint now(1s);
   input = input.subspan(1);
   forest.load_snapshot(now, input);

@@ -133,8 +133,6 @@ A second machine took 90 to 210 CPU-seconds from five of six runs, which ruled o
 | `ensemble_day` | 0.994 | 125 | 60, 108 |
 | `studio_day_scalable` | 0.894 | 87 | 100, 211 |
 
-The backlog after a takeover is the next thing to remove.
-
 ## Against the release
 
 a8ae903b and d332f69b ran alternately on the testbed, on generator seeds 811 to 813, with the three scenarios side by side on 8, 10 and
@@ -152,5 +150,85 @@ a8ae903b and d332f69b ran alternately on the testbed, on generator seeds 811 to 
 | its switch p99 | 783, 628, 535 | 528, 770, 578 |
 
 **This establishes no gain.** Only seed 811 was undisturbed, and it is slightly better. With late wakeups the new code is worse than the
-release, which may be the price of the shorter turns or of the parity. Each change has to be measured by itself, with one scenario at a
-time, and removed unless it gains.
+release, which may be the price of the shorter turns or of the parity.
+
+## Each change on real processes
+
+`dancer_day` ran alone on 32 idle cores, for 18 s and so without its crash, once for each cell. Each row turns one change off. Seed 902 has
+ample capacity, and seed 904 has three full uplinks. A third seed is left out, because the host withheld 523 CPU-seconds from its runs.
+
+| Seeds 902 and 904 | p50 | p99 | layer drops | cores of all gateways |
+| --- | --- | --- | --- | --- |
+| All changes | 15.5, 34.2 | 45, 124 | 0.6, 74 | 3.3, 3.6 |
+| No speed cost | 21.2, 34.7 | 89, 140 | 1.4, 46 | 3.2, 3.5 |
+| No parity on an idle uplink | 15.6, 31.5 | 56, 124 | 20, 63 | 3.3, 3.4 |
+| No order for a short backlog | 17.8, 33.6 | 48, 132 | 2.5, 68 | 3.4, 3.6 |
+| No wait for overtaken layers | 15.6, 33.6 | 55, 124 | 2.1, 71 | 3.2, 3.7 |
+| Turns of 2 ms | 18.3, 35.4 | 48, 124 | 2.0, 61 | 2.4, 3.0 |
+| None of the five | 24.7, 38.7 | 90, 139 | 20, 58 | 2.2, 2.8 |
+
+With ample capacity, the speed cost gains 6 ms and half of the tail, the parity nearly all drops, the order 2 ms and the short turns 3 ms.
+The turns account for most of the CPU time. The wait's gain is within the noise here, but a longer wait saves drops in the simulator. All five stay.
+On full uplinks, the speed cost added drops.
+
+## Moves for speed overloaded their parents
+
+A trace of seed 904 showed a source's queued rate swinging from 117 to 214 Mbps within 0.4 s, on an uplink of 200 Mbps. Its children left when
+its quote said full, and returned together when it said idle. View changes halve the count of a node's changes, so that count never damped them.
+
+A request now says that it is a move for speed, and the parent, which knows its present load, grants it only up to 75% of its capacity. Such moves
+are also drawn less often, and start one frame earlier, since the old parent cancels the frame that it has queued. Playout waits a period longer for
+an overtaken layer.
+
+Each by itself, simulated on seeds 901, 903 and 904 with their events compressed into 12 s. Differences of 5 drops are noise.
+
+| | p99 | layer drops |
+| --- | --- | --- |
+| Before | 148, 157, 138 | 34, 34, 84 |
+| The limit of 75% | 148, 157, 145 | 24, 30, 70 |
+| Moves at 0.4 times the probability | 148, 156, 141 | 25, 34, 66 |
+| One frame earlier, then for every move | 141, 157, 141 | 23, 31, 85 |
+| The longer wait | 148, 157, 148 | 31, 24, 73 |
+| **All four** | 139, 168, 125 | 18, 25, 57 |
+
+Together on real processes, alone on 32 idle cores, on the new seeds 911, 912 and 913:
+
+| | before | after |
+| --- | --- | --- |
+| `dancer_day`, p50 | 24.7, 16.1, 18.9 | 23.4, 15.9, 19.6 |
+| its p99 | 122, 87, 102 | 120, 86, 113 |
+| its layer drops | 23, 9.2, 15 | 11, 7.0, 10 |
+| `ensemble_day`, 20 s, layer drops | 77, 121, 68 | 67, 100, 56 |
+
+The host disturbed the first run before the change: the emulator's lateness was 1.9 ms instead of 0.5. The latency did not change. Simulated
+`studio_day_scalable` lost 0.4 points on each of three seeds, so only a move for speed now starts earlier, which removed that loss.
+
+## The backlog after a takeover
+
+A successor repeated its cameras' frames from two periods before the crash, in case they had been in the predecessor's queue. On an uplink that is
+70% full, each repeated frame delays the next three. Intra-coded upper layers are now repeated from one period before it. If the uplink was full, one frame
+may then lack its upper layers. By itself, on real processes and seeds 921, 922 and 923, that took the p99 from 101, 141 and 117 ms to 101, 128 and 110.
+The drops stayed: 8.5, 12.8 and 8.9 before, and 8.7, 9.9 and 9.8 after.
+
+We had taken the crash for the cause of most of the tail. It causes [under half](where-the-time-goes-studios.md) of it.
+
+With both changes, whole runs of `ensemble_day` on those seeds had a quality of 0.997, 0.994 and 0.996, and 61, 85 and 65 drops. Without the 2 s after each of its two
+crashes, the drops were 41, 63 and 47. Simulated on seeds 901 to 903, `studio_day` changed by +0.5, -1.2 and -0.5 points, and 16 s of `studio_day_scalable` had 111, 68 and 105 drops,
+against 113, 76 and 84.
+
+`gateway_crash`, on 8 otherwise idle cores and seeds 921 to 923, had a longest blank of 537, 486 and 513 ms, and a switch p99 of 566, 485 and 588 ms. These runs
+were not traced; [standby-copies.md](standby-copies.md#what-remains) lists the known causes.
+
+## What else failed
+
+On the compressed seeds 901 and 903, which had a p99 of 148 and 157 ms, and 34 drops each:
+
+| | p99 | layer drops |
+| --- | --- | --- |
+| Admission reacts to a backlog within 50 ms, and drains it in 200 ms | 148, 157 | 25, 31 |
+| A copy's bid includes the latency of its other parents | 148, 157 | 28, 35 |
+| More moves for speed before the count of changes ends them | unchanged | unchanged |
+| A backlog counts as short up to 150 ms, and then defers no frame | 139, 157 | 27, 30 |
+
+On real processes the last row took `dancer_day`'s p99 from 120, 86 and 113 ms to 119, 86 and 97, without a consistent change in drops. It would also end the
+lead of high priorities on every full uplink at 15 fps, and was not kept. A limit for moves that rose from 65% to 92% with their gain did no better than 75%.

@@ -225,7 +225,29 @@ external script `air_off_refuses_bundled_camera` calls a bug. It now requires th
   the fault. It now also does so if that viewer's *latest* view stands wholly refused, because the statuses of a view that was
   never in effect lapse when the next is sent. Audience seed 121 has such a spectator: no stream meets its own deadline of 135 ms.
 - `server_dialer_test`'s mock servers now model a standby's rare heartbeats and its activation. No assertion changed.
+## Dashboard
+
+- The checker's `rank_order.reason` and `rank_order.false_reason` accept the cause `off_air` if the camera's history has a frame with
+  `off_air` at that time. They rejected it always, so an operator's air command failed a testbed run.
+- `dashboard_test`'s pattern for a restarted gateway expects the viewer's ranking between its name and its site, where the column now is.
+
 ## Overload
 
 - `CpuModelTest.SlowTurnsShortenTheHeartbeatIntervalToTheStandby` is replaced by `SuddenLongTurnsCauseNoTakeover`. The extra
   heartbeats are deleted, and the new test checks their purpose with turns of 120 ms, which they could not bridge.
+
+## Stated bounds
+
+- The checker's `rank_order.false_reason` and `rank_order.detail` sampled the last 2 s every 10 ms. They now test each span between two
+  changes of the scenario, so they accept a status that was true for less than 10 ms, and no longer one that was true for no time.
+- LOOSENED, for spectators only: the limit of a stated `clock_error` includes the links to edges. In audience seed 82001212, an edge's parent
+  is 49 ms away, and the oracle refuted the true error of 52 ms from a path of 6 ms that no frame took.
+- The last `air on` of a lasting schedule goes to a gateway that reaches its siblings or its cameras, and must be in force at the first such
+  active gateway. In seed 83001100 it went to one that heard no process of its site, which rightly did not confirm it.
+- `NamesNoSitesClockForTheErrorOfALongLastHop` and `StatesTheAgeOfTheStreamsOwnFrames` expect the latency plus the clock error, exactly.
+
+## Intermittent cases
+
+Deleted, because a busy machine fails them and a deterministic test guards each fix: `copies_for_crashed_gateway_fill_downlink`, `pacing_makes_messages_late`,
+`site_scope_loses_distant_top_rank`, `distant_lower_rank_costs_higher_ranks`. They could not fail before. See tests-that-cannot-fail.md.
+Stricter: ten intermittent cases are regression tests, and the tests in check-replaced-tests.md, "The new tests of those assertions".

@@ -43,7 +43,7 @@ No step of the manual stopped the rehearsal.
 
 ## What remains
 
-[Known issues](../docs/known-issues.md#rehearsals) has the two cases in which a take's gap is longer than its loss. Also,
+The two cases in which a take's gap was longer than its loss [are fixed](check-release-0.5.0.md#fixed).
 `music count-in 0` does nothing, because 0 is a released button, and `--at 20:00` is refused with a message about a numeric range.
 
 ## Not tried

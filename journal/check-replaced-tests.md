@@ -15,7 +15,7 @@ assertion. The verdicts are model-labelled. They rest on reading alone, unless a
 Layer 0 of every stream precedes upper layers only when frames are paced. One unpaced message is in rank order, and the
 browser gets it as a whole.
 
-## Loosened, and not restored
+## Loosened, and not restored by this check
 
 | Test | Verdict |
 | --- | --- |
@@ -25,6 +25,24 @@ browser gets it as a whole.
 | `ASiteWithoutPeersNeedsOnlyAListedCameraThatHasNeverConnected` | Looser than its predecessor, which was new in 0.5.0 and required a failure that an external script calls a bug. The gateway still needs a listed camera's answer, and every camera's if a second process may run. `docs/privacy.md` states the exemption |
 | `OfflineCameraTest.RemainsExpectedWhenItsSiteLeavesTheLayout` | `StreamRecorder` keeps every required stream of a site that leaves. `record_by_pose_misses_stopped_studio` tests that only for a camera with frames |
 | The stalled-disk test's wait for "granted" | Only a precondition is weaker |
+
+## The new tests of those assertions
+
+Another author then wrote these tests. Each passes, and failed with its planted bug (one run each). The tests in the last
+column passed with the same bug.
+
+| Lost assertion | Test | Planted bug | Missed by |
+| --- | --- | --- | --- |
+| A frame after a skipped exposure is not held | `pipe_frame_is_held_after_skipped_exposure`: 0.5 ms, and 33.5 ms with the bug | The reader holds such a frame for 33 ms | `held_pipe_frame_misses_deadline` |
+| The bounds of the exemption from `view_change.recovery` | Two `ReplacedViewRecoveryTest`s | It applies after an instant too; it needs no refusal | Every other `*Recovery*` test of the checker |
+| 0.4.0's event of 2,000 bytes ends a session | `LastHopSession.EndsOnAMalformedMessage*` has that input again. `WebSocketEndsWithACloseFrame*` sends 16 KiB + 1 instead of 64 KiB | Events are ignored; the limit is 32 KiB | Not run |
+| `air off --camera` covers a camera that no file lists | `ContactTest.AConfirmedOffHidesAnUnlistedCamera*` and `AGatewayThatHasLostItsPeersNeedsAnUnlistedCamera*` | The command is confirmed but not applied; such a camera is never awaited | Every other `ContactTest` |
+| An offline camera remains expected when its site leaves | `record_by_pose_forgets_offline_camera_of_stopped_studio` | Only a stream with frames remains required | `record_by_pose_misses_stopped_studio` |
+| The recorder polls while the disk is stalled | The test stalls the disk for 3 s, and requires a later status and recorded frames | The recorder waits for a write once 1,000 bytes are queued | Its previous version |
+
+Two assertions cannot return literally. The event of 2,000 bytes ends a session because it is malformed, and a well-formed one
+may have up to 16 KiB. A site without peers still confirms an `off` for an unlisted camera, so the new test checks that this
+confirmation is true.
 
 ## Loosened by a design decision
 

@@ -10,8 +10,8 @@ gateway could derive the earlier reference from them, and cover both times.
 
 **That was tried and removed.** The wrong guess was that a false detection only widens the error. On asymmetric routes, gateways
 recalled a step of 10 ms that had never happened. A later real step left them with the false time alone, and the audit saw 43 late
-frames. In schedule 90002576, a route change during the restart gave instants of 50 ms. A stored snapshot [later fixed](bug-clock-step-forgotten-beside-sibling.md) the restart. For a reboot, a
-[second version](bug-clock-step-forgotten-with-empty-disk.md) of the idea keeps both times covered.
+frames. In schedule 90002576, a route change during the restart gave instants of 50 ms. A stored snapshot [later fixed](bugs/bug-clock-step-forgotten-beside-sibling.md) the restart. For a reboot, a
+[second version](bugs/bug-clock-step-forgotten-with-empty-disk.md) of the idea keeps both times covered.
 
 ## A route changes while a standby acquires its offset
 

@@ -93,3 +93,27 @@ sites. It can still stay on where the unthrottled space would just fit. It is of
 In the simulator, eight seeds with 67% of the need have no takeover, a quality of 0.65 to 0.70, and a coverage of 0.87 to 0.91 from
 the start of the squeeze. That coverage is below the 0.94 above, whose scoring window was not reproduced. The simulator has no
 run queue, so its throttle starts after 0.4 s. 256 sites were not run.
+
+## The first second of a squeeze
+
+On an EPYC machine the 64 gateways use 3.1 to 3.9 cores, so 2 cores are 51 to 65% of that. By half seconds, the coverage lost 34 to 65%
+in the first, 11 to 52% in the second, and then about 3%. Until every gateway is throttled, the gateways fall behind, and the throttled
+load nearly fills the cores, so that backlog drained slowly. One step of shedding for each 0.6 s came too late for it. A throttled gateway
+that waits for a core for 40% of the time now keeps the upper layers of only two ranks at once.
+
+| Variant | Quality | Coverage |
+| --- | --- | --- |
+| Before, 7 runs | 0.50 to 0.69 | 0.78 to 0.91 |
+| **Two ranks at once**, 6 runs | 0.56 to 0.71 | 0.89 to 0.95; 5 runs have 0.93 or more |
+| The same with turns 7 ms apart, 2 runs | 0.58, 0.66 | 0.89, 0.97; one takeover |
+| The same with 5 ms, 2 runs | 0.59, 0.64 | 0.94, 0.95 |
+| One rank at once, with turns 5 ms apart, 2 runs | 0.42, 0.68 | 0.92, 0.97 |
+| Turns 3 ms apart without the step, 1 run | 0.37 | 0.77 |
+| A standby's turns 40 ms apart without the step, 1 run | 0.66 | 0.90 |
+
+Seeds 21 to 23 were not used to choose, and ran alternately: 0.953, 0.891 and 0.929 with the step, against 0.907, 0.779 and 0.794. With 3
+cores the coverage is 0.99, and 26 sites on 2 cores have 0.97. No whole number of cores is two thirds of the need. Runs during which a compiler
+shared the cores are left out; they had a coverage of 0.71 to 0.93, and lost quality before the squeeze too.
+
+26 sites on one core, a third of their need, collapse with every variant, to a coverage of 0.09 to 0.26. One of those four runs, with turns 5 ms
+apart, had a takeover. Neither that one nor the one above was traced. The profile of a throttled gateway is flat: no function has over 2.5%.

@@ -24,6 +24,26 @@ studio, without the dashboard, and with the same expiry and revocation.
 The page bounds the gateway's clock by each request and response, and intersects the bounds. Stamping on arrival would have
 stated false capture times, and `audio receive` would have played the line's jitter.
 
+## Who receives the tracks
+
+At first every viewer of her site did, so her corrections reached the public of a show. An audience for each track was rejected: it
+needs a field in credentials, descriptors and every SDK, for one use. The four names are fixed, so the permission that already limits
+a viewer to sites now takes a track. It refuses those names to guests and edges, in the catalog, the packets and the repairs. Edges
+never have the tracks, so a spectator's session needs no check.
+
+## How a track ends
+
+A page's track was unlisted 5 s after its last page had closed. A recorder could not tell that from a crash, and called the rest of the
+take unverified, even if she had sent nothing.
+
+| Option | Result |
+| --- | --- |
+| Keep the track until the gateway stops | It reserves uplink for ever, and every later takeover makes a take incomplete |
+| A last idle report that says so | A take that starts in the track's last 0.5 s sees it listed, and gets no report |
+| **The catalog lists the track as closed during those 5 s** | Chosen. Any later idle report proves the end, and a track that is closed in its first listing needs none |
+
+A native publisher that exits still leaves its track unverified. Its gateway cannot tell that it has sent its last message.
+
 ## Measurements
 
 docs/director.md has the latency. For echo cancellation, a PulseAudio null sink fed Chromium's output back as its microphone, while
@@ -34,5 +54,4 @@ another site sent synthesized speech. The director's track had -21.7 dBFS with `
 
 - Her tracks do not leave a site that is off the air. A page inside the studio uses the same tracks, and its microphone is studio
   material. An exemption would be a second rule for private data.
-- The tracks are not hidden from guests and spectators, because no track has an audience of its own.
 - A page's track is not a source that `air off` waits for, because its publisher is a gateway, which must confirm anyway.

@@ -40,9 +40,9 @@ Wi-Fi would then move the viewer. Connections rose by 11 to 16%. The standbys' s
 | Attempt, with a power loss of one edge | Result |
 | --- | --- |
 | 3 Mbps with sound; 4 edges of 3 cores; 18 cores for spectators | The generator was 99% busy. Its late reads looked like silent edges, and it opened 160,000 connections. 70% of the frames. The records were not checked |
-| 3 Mbps; 5 edges of 2 cores; 20 cores for spectators | The generator was 93% busy, and the edges refused 7,380 streams as `cpu_full`. 97.5% of the frames. An independent checker found 10 late recoveries and 12 unanswered view changes. Ours found the 10, and why it lacks the 12 is not traced |
+| 3 Mbps; 5 edges of 2 cores; 20 cores for spectators | The generator was 93% busy, and the edges refused 7,380 streams as `cpu_full`. 97.5% of the frames. An independent checker found 10 late recoveries and 12 unanswered view changes. Ours was reported to find only the 10, which later runs did not reproduce |
 | The same with 3 streams, 2.25 Mbps; two runs | No violation by either checker in 3.1 million instants each. The workload is lighter, so this does not replace the run above |
 
 **A question for more machines.** Do 10,000 spectators of 3 Mbps with sound keep every promise through a power loss, when the edges have
 the spare capacity that `plan` recommends and the spectators have CPU time of their own? That needs about 20 cores of edges and 32 of
-spectators. The studios of these runs also had no viewers, no delay and streams of 0.75 Mbps.
+spectators. The studios of these runs also had no viewers, no delay and streams of 0.75 Mbps. [where-the-time-goes.md](where-the-time-goes.md) has the answer.

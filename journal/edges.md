@@ -60,8 +60,30 @@ Two more failures:
 At the full rates, 100 spectators that rank all cameras evenly cost `studio_day` -0.2 points on average over five seeds, from -2.5 to
 1.2. With only layer 0 for the audience the mean is -1.0, and without the budget 0.0. So one seed says little.
 
-1,000 spectators at the full rates cost it 2.3, 1.5, 1.6 and 0.4 points on seeds 1 to 4, which misses the limit of 1. The cause is not
-traced. The audience's upper layers are the first suspect, since withholding them gained 0.8 points above. Such a run takes 13 CPU-minutes.
+## Source routing
+
+1,000 spectators at the full rates cost `studio_day` 2.3, 1.5, 1.6 and 0.4 points on simulator seeds 1 to 4.
+
+**The noise** is larger than the limit of 1 point. Without any audience, those four seeds gave 0.768, 0.817, 0.803 and 0.813. Most of it is
+`chain_after_loss`, from downlinks that overflow. So the total of one pair says little, and the trace used `--loss-breakdown`.
+
+The audience's upper layers as a load, and the budget, were wrong suspects. With 40 spectators that rank every camera, withholding upper layers, or
+the budget too, changed nothing on two seeds (0.810 to 0.822). The count of key frames did not rise systematically either. Two causes were real.
+
+| Cause | Change | Gain |
+| --- | --- | --- |
+| The auction's copies are reserved ahead of routed ones, and so were base layers for edges beyond the budget | They are not reserved, and the auction admits them after the routed copies' rate | A studio with 16 cameras and 65 Mbps: from 20.5 points to 0. On `studio_day` no visible gain, and the audience's coverage falls from 0.997 to 0.99 |
+| The origin joined a routed tree wherever that was free, often at the end of a slow path. It then could not relay that track, so sites that need it were refused or joined late | Each plan searches without the requests and copies for edges, and then adds them without moving anybody | See below |
+
+| `studio_day`, 1,000 spectators | Generator seeds | Studios' loss | Of it, `unreachable` | `joining` |
+| --- | --- | --- | --- | --- |
+| The first change only | 9101 to 9103 | -0.5, 3.4, 2.1 | 0.25, 0.86, 0.22 | 0.39, 0.78, 0.32 |
+| Both | 9104 to 9106, not used before | 0.7, 1.1, -1.3 | under 0.2 | 0.08, 0.00, 0.03 |
+
+The mean is now 0.2, but three pairs of totals leave it uncertain by about 0.7. The last two columns are the better evidence. The first row also
+treated a path through the origin like one through a site without a request. That alone did not help, and the second change replaced it. A run takes 15 CPU-minutes.
+
+A busy studio as the origin of 15 Mbps streams was left as it is. The audience already gets its idle uplink, so more coverage would come out of the studios' share.
 
 ## Inter-coded streams
 

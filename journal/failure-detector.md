@@ -33,6 +33,17 @@ weaken a promise, and the others were not needed for this problem.
 The first notices cost the standby a tenth of its CPU time. Signals have packet numbers of their own key generation, so each
 notice evicted the data packets' key, and both were derived again. A notice is now opened once, and compared afterwards.
 
-## What remains
+## A CPU quota
 
-A cgroup's CPU quota stops both threads. Only the older rule, a timeout that grows with repeated stalls, covers that.
+A cgroup's CPU quota stops both threads for up to one period, 100 ms by default. The timeout that grows with repeated stalls
+learns that only from the second stop, and the first one is a takeover.
+
+| Option | Verdict |
+| --- | --- |
+| Announce the quota once `cpu.stat` counts a throttled period | The first stop comes before the announcement |
+| Keep the own use below the quota | Other processes may share the cgroup |
+| Announce the period whenever a quota exists, and add it to the timeout (chosen) | A crash under a quota is noticed after 150 ms instead of 50 |
+
+On virtual time, a gateway that is silent for 85 of every 100 ms is replaced without the announcement, and never with it. No real
+cgroup was tested, only files in its format. A period of over 150 ms, a quota of cgroup version 1, and one on an ancestor that a
+container cannot see are not covered.

@@ -99,9 +99,7 @@ CPU time:
 | 750 | 100%, 100%, 96% | 3.3, 3.8, 2.9 | 6 to 10 s | 310 to 415 ms | 1 in one run |
 | 1,100 | 74%, 52%, 98% | 2.0, 1.1, 3.2 | 10 to 15 s | 0.4 to 1.7 s | 0 |
 
-No promise was violated. Joins are still slow, and at 1,100 the HTTP thread is saturated while browsers that have only
-reached the standby read `no_frames`. The likely cause of both, and of the takeover, is that handshakes queue past the
-browser's timeouts and are then repeated. That was not isolated.
+No promise was violated. [browser-bursts.md](browser-bursts.md) explains the slow joins, and the `no_frames` that browsers read meanwhile.
 
 The first CPU controller cut in proportion to the load above 0.92. Dropping every upper layer saves only about a quarter
 of the time, so it fell to layer 0 in a burst of joins and needed 8 s to return. It now cuts only after three samples

@@ -11,10 +11,10 @@ only once in 300 (seed 150).
 
 **That patch now needs 1,000 schedules,** which is the script's default for this family. `path_check.cpp` is unchanged,
 and the patch still fails both `RelayPathsTest.*WholeFrames*` tests. But by 11d4dc76, seed 150 fails without the patch
-too, like [seed 170](bug-inter-coded-layer-stays-on-lossy-relay.md); the commit that changed this was not identified. On
+too, like [seed 170](bugs/bug-inter-coded-layer-stays-on-lossy-relay.md); the commit that changed this was not identified. On
 d9a3993e, 13 of the seeds 1 to 1,000 fail without the patch, and seed 839 only with it. The next such seeds are 1013 and
 1190, so the search is barely sensitive to this bug. Higher seeds also show
-[streams that stay refused](bug-stream-stays-refused-beside-idle-relay.md).
+[streams that stay refused](bugs/bug-stream-stays-refused-beside-idle-relay.md).
 
 **False alarms that were removed.** 15 of the first 200 schedules broke `leaked_subscription` after a cut between
 siblings. In the one that was measured, the superseded gateway kept edges and sent no payload on them; in two others, a

@@ -11,7 +11,9 @@ outage and every overfilled queue lost messages for good, while the track stayed
   to 1,060 bytes.
 - **Gateways cache too.** A script that publishes a cue and exits takes its log with it.
 - **The start is an age, not a time.** A browser's clock is unknown to the gateway. Each hop adds its round-trip time, so
-  the subscription starts early rather than late.
+  the subscription starts early rather than late. That estimate alone was wrong: an independent check found that a pause of 0.3 s at a
+  gateway moved the start, and silently omitted up to 22 messages. The answer now states the age that it used. The subscriber accepts it
+  only if that age covers the whole exchange, and otherwise asks again with a doubled margin.
 - **The publisher summarizes expired messages,** one entry per second. Otherwise a long off period would read as a loss.
 - **A new state, `lossy`.** Neither `bandwidth` nor `unreachable` is true of a track that has lost one message. Each packet
   names the newest private message, so that an off period of any length is no loss.

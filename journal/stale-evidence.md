@@ -30,15 +30,10 @@ Fresh seeds, and other seeds for a stored schedule, then showed these:
 | The same, after that change | A full uplink stood while the route was lost, so nothing compared the route with a viewer's own deadline | A capacity cause needs a route from the source |
 | 68000529 | A new viewer got the `path_too_long` of another viewer's deadline after the wait of 100 ms | The gateway tests the stated delay against each viewer's deadline. The wait is deleted |
 
-## What remains
+## The checker's samples
 
-In 66005608 the status is true. A partition ends 6 ms before the source pauses, and a relay delivers the last frame, so the
-stream is `granted`. The checker samples the paths every 10 ms, misses those 6 ms, and concludes that no path has existed for
-2 s. The schedule is in `tests/known_issues/schedules`.
-
-A site knows the clock error only of the sites that it has a session with. If only a more distant relay has a coarse clock, a
-stated delay can still be too high. Carrying the sum of the hops' errors in each route would be exact. We built that and
-removed it: it cost 8 frames in `AsymmetryThatEndsGraduallyBreaksNoPromise`, for a reason that we did not trace.
+In 66005608 the status was true. A partition ends 6 ms before the source pauses, and a relay delivers the last frame, so the
+stream is `granted`. The checker sampled the paths every 10 ms, and missed those 6 ms. It now tests every span between two changes.
 
 ## Status changes
 
@@ -67,5 +62,4 @@ first guess, that no instant waits for a refused stream, was wrong.
 | 66000000 | e785dd7a | 10,000 | 0 | 6 | 22 |
 | 71000000 | 4de2d4b7 | 10,000 | 0 | 1, fixed above | 29 |
 
-A further search from seed 72000000, on 2fdac5a8, found one false reason that is open. In 72000687, `late_frames` states the
-estimated age of 114 ms, on a route of 161 ms whose return takes 62 ms. Without a time source, only an interval of ages is proved.
+A further search from seed 72000000, on 2fdac5a8, found one false reason, which [stated-bounds.md](stated-bounds.md) describes.

@@ -47,7 +47,7 @@ longest blank is 493 and 465 ms, and the pooled switch p99 544 and 547 ms. Two e
 - **Graceful stops.** `count_stop_losses.py --stream-kinds layered --layer-count 1` lost no frame of layer 0 in 48 simulated stops on
   full uplinks, on b156a9dd. Streams without layers and without slack still lose some: 10 frames in 12 real stops, against 2 between them.
 - **Large key frames.** Eight real crashes had gaps of 0.71 to 1.88 s. Nothing was changed, since the
-  [roofline](bug-slow-recovery-with-large-keyframes.md) of that case is 1.03 s.
+  [roofline](bugs/bug-slow-recovery-with-large-keyframes.md) of that case is 1.03 s.
 - **A standby that forwards for its sibling** was not built. We estimate that tunnelling the sessions of sites and clients in both
   directions needs about as much code as the 600 lines of the two monitors that it would replace.
 

@@ -27,7 +27,7 @@ extraction. The two changes together raised the first prototype's gain from 0.4 
 | Surfaces | 12.34 | 13.37 | 14.53 | 14.97 | 15.04 | 1.4 above it |
 
 There is only one multi-camera recording. The constants were tuned on its five even views, and the last step on all
-ten, so none of this is held-out data. From a camera's own pose, that camera alone scores 26.0 dB and all ten 21.3 dB.
+ten, so this is not [held-out data](held-out-dancers.md). From a camera's own pose, that camera alone scores 26.0 dB and all ten 21.3 dB.
 The others add spill there, and also true parts that it missed, such as the bow. The face is equally legible in both.
 
 ## What each step gained

@@ -107,3 +107,15 @@ With the cover, `ended_outage_leaves_viewer_blank` failed in 6 of 6 runs: two vi
 covered them during an outage. Ending a viewer's membership while two sites grant it streams gave the blank viewer 107 of 150 frames,
 because the others then bid for their old cover again. Preferring a granted stream among covers of equal value gave 150. The tables
 above precede both changes.
+
+## What stands in the way
+
+On 6ae98513, seeds 31 and 33 of the same cut leave 24 and 31 of 1,000 viewers below 0.15, with a switch p99 of 3.5 and 3.9 s. Their
+records show two groups. None of them switched, so the slow switches are a separate matter.
+
+- **A downlink is full for nearly the whole run,** as for the 12 worst of seed 31. Their sites have 68 viewers on 400 Mbps and 83 on 160 Mbps,
+  for streams of 15 Mbps. The deficit's limit is probably below the value of a stream that dozens share.
+- **An uplink is full,** as for 18 of the 31 of seed 33. Of the 31, 15 watch one studio whose uplink carries 5 of its 10 cameras.
+
+Both need time sharing at a price above the crowd's. The rows above that allow it cost 1.4 to 4.9 further points, and still leave a viewer at 0,
+probably because each turn pays a join of about 0.4 s and the run scores only 8 s. A bound of 0.21 to 0.40 assumes free joins. No further attempt was made.

@@ -37,3 +37,14 @@ The remaining seeds were not traced.
 A line's limit followed each short rise of its estimate, so a refused track was listed as `available` for up to 0.6 s without a
 message. `refused_track_listed_available` failed in 6 of 14 runs on a busy machine, and in 1 of 14 on a8ae903b. The limit now
 rises only after 1 s, and 24 of 24 runs passed.
+
+## The last fragments of a large message had no second copy
+
+The two `large_message_overflows_*` cases were marked intermittent, which hid a regression. On idle cores, 17 of 48 runs lost
+messages and one lost 11 of 12, whereas a8ae903b lost none in 48.
+
+A packet trace showed the cause. The first copy lost its last fragments in the short queue. The hop had a low rate limit, and
+admitted redundant copies in the order of the fragments: the first fragments got two or three, and the last ones none.
+
+A redundant copy now leaves room in the window for the earlier copies of the message's remaining fragments. Then 2 of 96 runs
+on two busy cores lost one message each, and none lost more. `DataHopTest` fails without the change.

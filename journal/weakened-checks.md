@@ -24,7 +24,7 @@ With the web bridge from before c39748e4 it failed 0 of 8, which is too few runs
 
 | Test | Change | Why it is right |
 | --- | --- | --- |
-| `time_test`, two restarts during a detour | Without references, one side may be refused | A healing route has the same packets, and delivery would break promise 4. The originals are [expected failures](bug-rolling-restart-forgets-healed-route.md) |
+| `time_test`, two restarts during a detour | Without references, one side may be refused | A healing route has the same packets, and delivery would break promise 4. The originals are [expected failures](bugs/bug-rolling-restart-forgets-healed-route.md) |
 | `playout_test`, a camera 8 ms late | Error bounds of 2 ms, not 4 | The original admitted a worst case above 33 ms |
 | `rigs_test`, a space of 1 fps | Two refusals are expected | Every ranked stream needs an answer within 1 s |
 | `source_routing_test`, a key frame that barely fits | Up to 6 frames may lack a layer | Only those whose key frame cannot arrive in time. A run without size jitter allows none |
@@ -34,7 +34,7 @@ With the web bridge from before c39748e4 it failed 0 of 8, which is too few runs
 | `slightly_fast_live_input_breaks_chain` | 17 lost frames, not 15 | 15 exceed the ticks, and two may be waiting when the count starts. The bug lost 58 |
 
 `replay_loses_main_layer_after_short_gap` is an expected failure again: after its fix it failed 2 of 13 runs under load, for a
-[remaining cause](bug-replay-loses-main-layer-after-pause.md). A wider rule for `unsynchronized` was withdrawn with the fix that needed it.
+[remaining cause](bugs/bug-replay-loses-main-layer-after-pause.md). A wider rule for `unsynchronized` was withdrawn with the fix that needed it.
 
 ## As strict, or stricter
 
@@ -58,10 +58,10 @@ A second reviewer (a model) read these, up to 3d1b4eee. No checker changed, and 
 | `partial_cut_test` | An expected failure now requires the takeover within 1 s | Stricter |
 | `TotalOutageTest` | The outage between nearby sites shares its steps with a new expected failure | The same delay, outages and assertions |
 | `completeness_monitor_test` | An offline camera without any frame is reported too | Stricter |
-| `chrony_test` | The replies also state a skew and an update interval, which now limit the error | The same assertions, but both overshooting replies would fail without a skew. The second needs 67 ppm, and has the helper function's default of 250. No test has one of the [32 replies that exceed the narrower bound](bug-corrected-offset-triples-chrony-error.md) |
+| `chrony_test` | The replies also state a skew and an update interval, which now limit the error | The same assertions, but both overshooting replies would fail without a skew. The second needs 67 ppm, and has the helper function's default of 250. No test has one of the [32 replies that exceed the narrower bound](bugs/bug-corrected-offset-triples-chrony-error.md) |
 | `inter_coded_pipe.py`, `uplink_dips.py` | Constants became parameters | The same values |
 | 18 real-process cases | No longer expected failures | Stricter |
-| `service_reload_kills_starting_gateway` | An expected failure again | Weaker until a [second fix](bug-service-reload-kills-starting-gateway.md), and now a regression test |
+| `service_reload_kills_starting_gateway` | An expected failure again | Weaker until a [second fix](bugs/bug-service-reload-kills-starting-gateway.md), and now a regression test |
 
 The new `pause_with_longer_route_breaks_sync` passes without any instant of both sites, because the fix refuses the other
 site. It shows that no wrong instant arrives, but not that delivery resumes. Its control has 120 instants.
@@ -92,7 +92,7 @@ Another reviewer (a model) read these, up to 1e122418, and ran none. No checker 
 | `outage_moves_cameras_from_viewers`, `steady_slower_pipe_called_skipping`, `stopping_isolated_gateway_takes_cameras` | No longer expected failures | Stricter |
 
 The new `DefersAStreamThatHasNotBeenDeliveredYet` sweeps only phases from 42 ms, which avoids a
-[remaining loss](bug-site-scope-never-defers-joining-stream.md). The new `downlink_limit_interrupts_small_track` and
+[remaining loss](bugs/bug-site-scope-never-defers-joining-stream.md). The new `downlink_limit_interrupts_small_track` and
 `refused_track_listed_available` check states, but require no delivery after the line falls.
 
 ## Changes after 7cbda5d0

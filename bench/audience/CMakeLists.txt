@@ -7,7 +7,7 @@ add_executable(audience_source audience_source.cpp)
 target_link_libraries(audience_source PRIVATE viewcast::viewcast CLI11::CLI11 viewcast_base PkgConfig::xxhash)
 
 add_library(viewcast_audience_client STATIC client_loop.cpp websocket_client.cpp)
-target_link_libraries(viewcast_audience_client PUBLIC viewcast_base viewcast_files viewcast_security OpenSSL::SSL
+target_link_libraries(viewcast_audience_client PUBLIC viewcast_base viewcast_files viewcast_runtime viewcast_security OpenSSL::SSL
                                                       nlohmann_json::nlohmann_json CLI11::CLI11)
 
 add_executable(audience_load audience_load.cpp history_writer.cpp promise_checker.cpp spectator.cpp)

@@ -12,17 +12,23 @@
 namespace viewcast {
 namespace {
 
-nlohmann::json run_spectators(const LoadPlan& plan, uint32_t shard_index, uint32_t shard_count) {
+nlohmann::json run_spectators(const LoadPlan& plan, uint32_t shard_index) {
   ClientLoop loop;
   LoadRecord record;
   std::deque<Spectator> spectators;
-  for (uint32_t index = shard_index; index < plan.spectator_count; index += shard_count)
+  for (uint32_t index = shard_index; index < plan.spectator_count; index += plan.shard_count)
     spectators.emplace_back(plan, index, loop, record);
   loop.run_until(plan.window_start_time);
   loop.run_until(plan.window_end_time + plan.deadline);
   // Closing sockets and writing histories must not disturb a shard that ends later.
   std::this_thread::sleep_for(500ms);
   for (Spectator& spectator : spectators) spectator.finish_record();
+  nlohmann::json studio_latencies = nlohmann::json::object();
+  for (const auto& [index, latency] : record.latency_by_studio)
+    studio_latencies["studio" + std::to_string(index)] = latency.format_counts();
+  nlohmann::json last_message_times = nlohmann::json::object();
+  for (const auto& [url, time] : record.last_message_times)
+    last_message_times[url] = to_seconds(time - plan.origin_time);
   return {{"totals",
            {{"frames", record.frame_count},
             {"whole_frames", record.whole_frame_count},
@@ -32,7 +38,11 @@ nlohmann::json run_spectators(const LoadPlan& plan, uint32_t shard_index, uint32
             {"sent_messages", record.sent_message_count}}},
           {"latency_ms", record.latency.format_counts()},
           {"join_ms", record.join_time.format_counts()},
+          {"answer_ms", record.answer_time.format_counts()},
           {"longest_gap_ms", record.longest_gap.format_counts()},
+          {"studio_latency_ms", studio_latencies},
+          {"last_message_s", last_message_times},
+          {"spectators", record.spectators},
           {"counts", record.counts},
           {"violations", record.violations},
           {"busy_share", loop.get_busy_share()},
@@ -46,13 +56,12 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   using namespace viewcast;                       // NOLINT(google-build-using-namespace)
   LoadPlan plan;
   uint32_t shard_index = 0;
-  uint32_t shard_count = 1;
   std::string ticket_path;
-  CLI::App application("Run spectators against edges on loopback. Times are microseconds of CLOCK_MONOTONIC");
+  CLI::App application("Run spectators against edges. Times are microseconds of CLOCK_MONOTONIC");
   application.add_option("--edge-urls", plan.edge_urls)->required();
   application.add_option("--spectator-count", plan.spectator_count)->required()->check(CLI::PositiveNumber);
   application.add_option("--shard-index", shard_index, "Of the first spectator of this process");
-  application.add_option("--shard-count", shard_count)->check(CLI::PositiveNumber);
+  application.add_option("--shard-count", plan.shard_count)->check(CLI::PositiveNumber);
   application.add_option("--history-directory", plan.history_directory);
   application.add_option("--tickets", ticket_path, "The output of `viewcast ticket`")->check(CLI::ExistingFile);
   application.add_option("--studio-count", plan.studio_count)->check(CLI::PositiveNumber);
@@ -75,5 +84,5 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   std::ifstream ticket_file(ticket_path);
   for (std::string line; std::getline(ticket_file, line);) plan.tickets.push_back(line.substr(line.find('=') + 1));
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
-  std::cout << run_spectators(plan, shard_index, shard_count).dump() << '\n';
+  std::cout << run_spectators(plan, shard_index).dump() << '\n';
 }

@@ -19,7 +19,7 @@ struct SourceOptions {
   uint16_t studio_index = 0;
   std::vector<uint32_t> layer_sizes;
   std::filesystem::path history_directory;  // Empty if no histories are written.
-  int64_t origin_us = 0;                    // Time 0 of the histories.
+  int64_t origin_us = 0;                    // Time 0 of the histories. No frame is captured earlier.
 };
 
 std::string format_frame(const std::string& stream_name, int64_t capture_us,
@@ -53,9 +53,10 @@ std::string format_frame(const std::string& stream_name, int64_t capture_us,
     // The capture time is the tick itself, as with a triggered camera.
     const int64_t tick_us = publisher.take_tick_us();
     publisher.wait_until(tick_us);
+    if (tick_us < options.origin_us) continue;
     for (size_t index = 0; index < layer_count; ++index) {
-      payloads[index] = make_payload(
-          {tick_us, options.layer_sizes[index], options.studio_index, camera_index, static_cast<uint8_t>(index)});
+      payloads[index] = make_payload({tick_us + get_unix_time_offset().count(), options.layer_sizes[index],
+                                      options.studio_index, camera_index, static_cast<uint8_t>(index)});
       layers[index] = {payloads[index].data(), payloads[index].size(), true};
     }
     if (history.is_open())

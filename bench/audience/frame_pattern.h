@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <chrono>
 #include <cstdint>
 #include <cstring>
 #include <optional>
@@ -15,12 +16,19 @@ namespace viewcast {
 inline constexpr size_t kMaxPatternSize = 1 << 20;
 
 struct PayloadLabel {
-  int64_t capture_time_us = 0;  // On CLOCK_MONOTONIC.
+  int64_t capture_time_us = 0;  // Unix time, so that it is valid on other machines.
   uint32_t size = 0;            // Of the payload, from sizeof(PayloadLabel) to kMaxPatternSize.
   uint16_t studio_index = 0;
   uint8_t camera_index = 0;
   uint8_t layer_index = 0;
 };
+
+// Unix time less CLOCK_MONOTONIC. A time daemon slews both clocks alike, so only a step changes it.
+inline std::chrono::microseconds get_unix_time_offset() {
+  static const auto offset = std::chrono::duration_cast<std::chrono::microseconds>(
+      std::chrono::system_clock::now().time_since_epoch() - std::chrono::steady_clock::now().time_since_epoch());
+  return offset;
+}
 
 inline std::span<const uint8_t> select_pattern(const PayloadLabel& label) {
   constexpr size_t kOffsetCount = 65521;

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import random
 from pathlib import Path
 from typing import Any
 
@@ -36,6 +37,26 @@ def make_scenario(plan: ShowPlan, warmup_s: float, duration_s: float, events: li
         "links": [{"sites": pair, "mbps": 200_000, "delay_ms": 0} for pair in pairs],
         "events": events,
     }
+
+
+def make_studio_viewers(plan: ShowPlan, studio_index: int, duration_s: float) -> list[Json]:
+    """Each viewer ranks 6 neighbouring cameras of another studio, and changes its view every 2 to 6 s."""
+    other_indexes = [index for index in range(plan.studio_count) if index != studio_index]
+    viewers = []
+    for name in plan.list_viewer_names(studio_index):
+        generator = random.Random(name)
+        source_index, camera_index = generator.choice(other_indexes), generator.randrange(plan.camera_count)
+        rankings: list[Json] = []
+        time_s = generator.uniform(2, 4)
+        while time_s < duration_s:
+            streams = [f"studio{source_index}/{(camera_index + rank) % plan.camera_count}" for rank in range(6)]
+            rankings.append({"time_s": round(time_s, 3), "streams": streams})
+            time_s += generator.uniform(2, 6)
+            camera_index += generator.choice([-1, 1])
+            if generator.random() < 0.2:
+                source_index = generator.choice(other_indexes)
+        viewers.append({"name": name, "site": f"studio{studio_index}", "rankings": rankings})
+    return viewers
 
 
 def write_run_directories(directory: Path, scenario: Json) -> None:

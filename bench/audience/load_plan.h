@@ -10,9 +10,10 @@
 namespace viewcast {
 
 struct LoadPlan {
-  std::vector<std::string> edge_urls;  // "https://127.0.0.1:PORT". The links lead to each in turn.
+  std::vector<std::string> edge_urls;  // "https://HOST:PORT". The links lead to each in turn.
   std::vector<std::string> tickets;    // By spectator. Empty for a public show.
   uint32_t spectator_count = 0;
+  uint32_t shard_count = 1;   // A process has every shard_count-th spectator.
   uint16_t studio_count = 4;  // They are named studio0, studio1 and so on.
   uint16_t camera_count = 6;  // Of each studio, in a ring.
   uint16_t ranking_length = 4;
@@ -46,7 +47,11 @@ struct LoadRecord {
   uint64_t sent_message_count = 0;
   DurationHistogram latency;
   DurationHistogram join_time;    // From the first connection attempt to the first instant, of the burst's spectators.
+  DurationHistogram answer_time;  // Likewise to the first instant or refusal with cpu_full, of all spectators.
   DurationHistogram longest_gap;  // Between two instants, one sample for each spectator.
+  std::map<uint16_t, DurationHistogram> latency_by_studio;  // Of each frame in the window.
+  std::map<std::string, TimePoint> last_message_times;      // By the edge's URL.
+  nlohmann::json spectators = nlohmann::json::array();      // Each one's timings, and the edges that served it.
 };
 
 }  // namespace viewcast

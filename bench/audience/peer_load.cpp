@@ -21,6 +21,8 @@ struct PeerOptions {
   uint32_t message_size = 25'000;
   int64_t window_start_us = 0;
   int64_t window_end_us = 0;
+
+  [[nodiscard]] std::string format_authority() const { return "127.0.0.1:" + std::to_string(port); }
 };
 
 struct Subscribers final : WebSocketListener {
@@ -58,7 +60,7 @@ uint64_t publish_messages(const PeerOptions& options) {
   ClientLoop loop;
   Publisher listener;
   WebSocketClient client(loop, listener);
-  client.open_connection({options.port, "/publish", "", options.subscriber_count});
+  client.open_connection({options.format_authority(), "/publish", "", options.subscriber_count});
   uint64_t message_count = 0;
   const TimePoint end_time(options.window_end_us * 1us);
   for (TimePoint time = read_monotonic_clock() + 1s; time < end_time; time += kFrameInterval) {
@@ -77,7 +79,8 @@ nlohmann::json run_load(const PeerOptions& options) {
   for (uint32_t first_index = 0; first_index < options.thread_count; ++first_index) {
     threads.emplace_back([&options, first_index, &group = groups.emplace_back(options)] {
       for (uint32_t index = first_index; index < options.subscriber_count; index += options.thread_count) {
-        group.clients.emplace_back(group.loop, group).open_connection({options.port, "/subscribe", "", index});
+        group.clients.emplace_back(group.loop, group)
+            .open_connection({options.format_authority(), "/subscribe", "", index});
         group.loop.run_until(read_monotonic_clock() + 1ms);
       }
       group.loop.run_until(TimePoint(options.window_end_us * 1us) + 600ms);

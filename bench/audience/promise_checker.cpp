@@ -72,6 +72,7 @@ void PromiseChecker::check_instant(TimePoint now, const ViewerEvent& event) {
     latest_time = std::max(latest_time, *capture_time);
   }
   if (earliest_time > latest_time) return;
+  if (std::exchange(instant_capture_time_, earliest_time) >= earliest_time) ++record_.violations["instant_order"];
   if (now - earliest_time > plan_.deadline) ++record_.violations["deadline"];
   if (latest_time - earliest_time > kMaxCaptureSpread) ++record_.violations["window"];
   if (earliest_time >= plan_.window_start_time && earliest_time < plan_.window_end_time)
@@ -113,10 +114,11 @@ std::optional<TimePoint> PromiseChecker::check_frame(TimePoint now, const Playou
   if (std::exchange(stream.capture_time_us, label->capture_time_us) >= label->capture_time_us)
     ++record_.violations["order"];
   stream.answer_time = now;
-  const TimePoint capture_time(label->capture_time_us * 1us);
+  const TimePoint capture_time((label->capture_time_us * 1us) - get_unix_time_offset());
   if (capture_time >= plan_.window_start_time && capture_time < plan_.window_end_time) {
     ++frame_count_;
     ++record_.frame_count;
+    record_.latency_by_studio[label->studio_index].add_sample(now - capture_time);
     if (frame.get_layer_count() == frame.published_layer_count) ++record_.whole_frame_count;
     record_.payload_size += size;
   }

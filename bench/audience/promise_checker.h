@@ -15,7 +15,7 @@ class PromiseChecker {
   PromiseChecker(const LoadPlan& plan, LoadRecord& record) : plan_(plan), record_(record) {}
 
   void check_event(TimePoint now, const ViewerEvent& event);
-  // Reports the answers that are overdue. Call it after the viewer's events at `now`.
+  // Reports the answers that are overdue. Call it before the viewer's events at `now`, which would hide a late answer.
   void check_timeouts(TimePoint now);
   // Of the frames in the window.
   [[nodiscard]] uint64_t get_frame_count() const { return frame_count_; }
@@ -37,6 +37,7 @@ class PromiseChecker {
   std::map<uint64_t, std::vector<StreamId>> rankings_;  // By view id, from that of the last instant on.
   std::map<StreamId, StreamRecord> streams_;
   std::optional<TimePoint> unanswered_view_time_;  // When the newest view was sent.
+  TimePoint instant_capture_time_ = kDistantPast;  // The earliest of the last instant.
   uint64_t frame_count_ = 0;
 };
 

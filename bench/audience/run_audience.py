@@ -59,33 +59,60 @@ http {{
 """
 
 
-def parse_arguments() -> argparse.Namespace:
-    cores = format_own_cores()
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+def add_workload_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--build-directory", type=Path, default=Path("build"))
-    parser.add_argument("--server", choices=["viewcast", "nchan"], default="viewcast", help="nchan uses one core")
     parser.add_argument("--spectator-count", type=int, default=500)
-    parser.add_argument("--edge-cores", nargs="+", default=[cores], help="one list for each edge, such as 0-7 8-15")
-    parser.add_argument("--studio-cores", default=cores, help="for the gateways, the cameras and Chromium")
-    parser.add_argument("--load-cores", default=cores, help="for the spectators")
     parser.add_argument("--studio-count", type=int, default=4)
     parser.add_argument("--camera-count", type=int, default=6, help="of each studio")
     parser.add_argument("--ranking-length", type=int, default=4)
     parser.add_argument("--layer-mbps", type=float, nargs="+", default=[0.15, 0.6], help="of each stream")
     parser.add_argument("--max-viewers", type=int, default=19000, help="of each edge")
     parser.add_argument("--sound", action="store_true", help="every spectator also receives one Opus track")
-    parser.add_argument("--chromium", action="store_true", help="one more spectator is a real browser")
     parser.add_argument("--burst-s", type=float, default=10)
     parser.add_argument("--window-s", type=float, default=12)
     parser.add_argument("--switch", action="store_true", help="75%% of the spectators change studio within 1 s")
+    parser.add_argument("--edges-per-site", type=int, default=1)
+
+
+def parse_arguments() -> argparse.Namespace:
+    cores = format_own_cores()
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    add_workload_arguments(parser)
+    parser.add_argument("--server", choices=["viewcast", "nchan"], default="viewcast", help="nchan uses one core")
+    parser.add_argument("--edge-cores", nargs="+", default=[cores], help="one list for each edge, such as 0-7 8-15")
+    parser.add_argument("--studio-cores", default=cores, help="for the gateways, the cameras and Chromium")
+    parser.add_argument("--load-cores", default=cores, help="for the spectators")
+    parser.add_argument("--chromium", action="store_true", help="one more spectator is a real browser")
     parser.add_argument("--fault", choices=FAULT_SIGNALS)
     parser.add_argument("--fault-target", choices=FAULT_TARGETS, default="edge")
-    parser.add_argument("--edges-per-site", type=int, default=1)
     parser.add_argument("--history-directory", type=Path, help="gets the clients' records as run directories shard*/")
     parser.add_argument("--profile", type=Path, help="the output of `perf record` for the first edge in the window")
     parser.add_argument("--output-directory", type=Path, help="keeps the logs; it must not exist")
     parser.add_argument("--in-namespace", action="store_true", help=argparse.SUPPRESS)
     return parser.parse_args()
+
+
+def make_show_plan(arguments: argparse.Namespace, edge_cores: Sequence[str], studio_cores: str) -> ShowPlan:
+    return ShowPlan(
+        arguments.studio_count,
+        arguments.camera_count,
+        arguments.layer_mbps,
+        edge_cores,
+        studio_cores,
+        arguments.sound,
+        arguments.max_viewers,
+        arguments.edges_per_site,
+        arguments.history_directory and arguments.history_directory.resolve(),
+    )
+
+
+def plan_times(arguments: argparse.Namespace, start_time_s: float) -> dict[str, float]:
+    """Returns the times of audience_load's options, in seconds on the clock of start_time_s."""
+    times = {"start": start_time_s, "burst_start": start_time_s + arguments.burst_s / 2}
+    times["burst_end"] = times["burst_start"] + arguments.burst_s
+    times["window_start"] = times["burst_end"] + 2
+    times["window_end"] = times["window_start"] + arguments.window_s
+    return times | ({"switch": times["window_start"] + arguments.window_s / 3} if arguments.switch else {})
 
 
 def format_time_options(**times_s: float) -> list[str]:
@@ -104,7 +131,7 @@ def summarize_histogram(counts: Counter[str]) -> Summary:
     """`counts` has the number of samples for each number of milliseconds."""
     values = sorted(map(int, counts))
     totals = list(itertools.accumulate(counts[str(value)] for value in values))
-    shares = {"p50": 0.5, "p95": 0.95, "p99": 0.99, "max": 1} if values else {}
+    shares = {"p50": 0.5, "p90": 0.9, "p95": 0.95, "p99": 0.99, "max": 1} if values else {}
     return {"count": counts.total()} | {
         name: next(value for value, total in zip(values, totals, strict=True) if total >= share * totals[-1])
         for name, share in shares.items()
@@ -175,24 +202,37 @@ def run_nchan(arguments: argparse.Namespace, processes: Processes) -> Summary:
     return summary
 
 
+def start_shard(
+    arguments: argparse.Namespace,
+    show: Show,
+    times: dict[str, float],
+    shard: tuple[int, int],
+    cores: str,
+    link_urls: Sequence[str],
+) -> subprocess.Popen[str]:
+    """`shard` is the process's index and the number of all such processes. It reads tickets.txt."""
+    index, count = shard
+    history_directory = show.plan.history_directory
+    return show.processes.start_process(
+        f"load{index}",
+        cores,
+        *[show.build_directory / "audience_load", "--edge-urls", *link_urls, "--tickets", "tickets.txt"],
+        *["--spectator-count", arguments.spectator_count, "--shard-index", index, "--shard-count", count],
+        *["--studio-count", arguments.studio_count, "--camera-count", arguments.camera_count],
+        *["--ranking-length", arguments.ranking_length, *(["--sound"] if arguments.sound else [])],
+        *(["--history-directory", history_directory / f"shard{index}"] if history_directory else []),
+        *format_time_options(origin=show.origin_time_s, **times),
+    )
+
+
 def start_spectators(
     arguments: argparse.Namespace, show: Show, tickets: str, times: dict[str, float]
 ) -> list[subprocess.Popen[str]]:
     processes = show.processes
     (processes.directory / "tickets.txt").write_text(tickets)
     cores = list_cores(arguments.load_cores)
-    history_directory = show.plan.history_directory
     shards = [
-        processes.start_process(
-            f"load{index}",
-            str(core),
-            *[arguments.build_directory / "audience_load", "--edge-urls", *show.edge_urls, "--tickets", "tickets.txt"],
-            *["--spectator-count", arguments.spectator_count, "--shard-index", index, "--shard-count", len(cores)],
-            *["--studio-count", arguments.studio_count, "--camera-count", arguments.camera_count],
-            *["--ranking-length", arguments.ranking_length, *(["--sound"] if arguments.sound else [])],
-            *(["--history-directory", history_directory / f"shard{index}"] if history_directory else []),
-            *format_time_options(origin=show.origin_time_s, **times),
-        )
+        start_shard(arguments, show, times, (index, len(cores)), str(core), show.edge_urls)
         for index, core in enumerate(cores)
     ]
     if arguments.chromium:
@@ -204,27 +244,13 @@ def start_spectators(
 
 
 def run_viewcast(arguments: argparse.Namespace, processes: Processes) -> Summary:
-    plan = ShowPlan(
-        arguments.studio_count,
-        arguments.camera_count,
-        arguments.layer_mbps,
-        arguments.edge_cores,
-        arguments.studio_cores,
-        arguments.sound,
-        arguments.max_viewers,
-        arguments.edges_per_site,
-        arguments.history_directory and arguments.history_directory.resolve(),
-    )
+    plan = make_show_plan(arguments, arguments.edge_cores, arguments.studio_cores)
     show = Show(plan, arguments.build_directory, processes)
     show.start_show()
     tickets = show.create_tickets(arguments.spectator_count + 1)
-    times = {"start": time.monotonic() + 3}  # The studios agree on their ticks meanwhile.
-    times["burst_start"] = times["start"] + arguments.burst_s / 2
-    times["burst_end"] = times["burst_start"] + arguments.burst_s
-    times["window_start"] = times["burst_end"] + 2
-    times["window_end"] = times["window_start"] + arguments.window_s
+    times = plan_times(arguments, time.monotonic() + 3)  # The studios agree on their ticks meanwhile.
     event_time = times["window_start"] + arguments.window_s / 3
-    shards = start_spectators(arguments, show, tickets, times | ({"switch": event_time} if arguments.switch else {}))
+    shards = start_spectators(arguments, show, tickets, times)
 
     edges = [processes.processes[f"edge{index}"] for index in range(len(show.edge_urls))]
     sleep_until(times["window_start"] - 0.5)
@@ -257,9 +283,9 @@ def run_viewcast(arguments: argparse.Namespace, processes: Processes) -> Summary
     return summary
 
 
-def main() -> int:
-    arguments = parse_arguments()
-    if not arguments.in_namespace:
+def enter_namespace(is_in_namespace: bool) -> None:
+    """Restarts the script with --in-namespace in a private network namespace, unless is_in_namespace."""
+    if not is_in_namespace:
         user_options = ["--map-root-user"] if os.geteuid() != 0 else []  # In a user namespace, perf omits the kernel.
         os.execvp(
             "unshare", ["unshare", *user_options, "--net", "--mount", sys.executable, *sys.argv, "--in-namespace"]
@@ -267,6 +293,11 @@ def main() -> int:
     subprocess.run(["ip", "link", "set", "lo", "mtu", "1500", "up"], check=True)
     file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    enter_namespace(arguments.in_namespace)
     arguments.build_directory = arguments.build_directory.resolve()
     with tempfile.TemporaryDirectory() as temporary_directory:
         directory = (arguments.output_directory or Path(temporary_directory) / "run").resolve()

@@ -1,6 +1,7 @@
 #include "spectator.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "platform/http/url.h"
 
@@ -9,6 +10,8 @@ namespace {
 
 constexpr double kStudioChangeShare = 0.2;  // Of view changes. The others are a step around the stage.
 constexpr double kSwitchingShare = 0.75;
+constexpr Duration kMinListedGap = 300ms;
+constexpr size_t kMinFrameMessageSize = 1000;
 
 TimePoint compute_join_time(const LoadPlan& plan, uint32_t index) {
   const double position = static_cast<double>(index) / plan.spectator_count;
@@ -37,7 +40,7 @@ Spectator::Spectator(const LoadPlan& plan, uint32_t index, ClientLoop& loop, Loa
     switch_time_ = plan.switch_time + from_seconds(random_.draw_uniform());
   }
   if (!plan.history_directory.empty()) history_.emplace(plan);
-  client_.add_url(plan.edge_urls[index % plan.edge_urls.size()]);
+  client_.add_url(plan.edge_urls[(index / plan.shard_count + index % plan.shard_count) % plan.edge_urls.size()]);
   loop_.set_timer(*this, join_time_);
 }
 
@@ -47,6 +50,9 @@ void Spectator::finish_record() {
       to_seconds(plan_.window_end_time - plan_.window_start_time) * kFramesPerSecond * plan_.ranking_length;
   const double share = static_cast<double>(checker_.get_frame_count()) / expected_count;
   record_.longest_gap.add_sample(longest_gap_);
+  if (switch_start_time_) timings_["switch"] = describe_wait(*switch_start_time_, plan_.window_end_time);
+  timings_["index"] = index_;
+  record_.spectators.push_back(std::move(timings_));
   if (share >= 0.95) ++record_.counts["served"];
   if (share < 0.05) ++record_.counts["blank"];
   if (longest_gap_ <= 500ms) ++record_.counts["without_gap_over_500_ms"];
@@ -63,9 +69,10 @@ void Spectator::open_socket(PeerId socket, const std::string& url) {
   Connection& connection =
       free_connection != connections_.end() ? *free_connection : connections_.emplace_back(loop_, listener);
   connection.socket = socket;
+  connection.url = url;
   ++record_.counts["connections"];
-  connection.client.open_connection(
-      {parse_origin(url).value().port, "/api/viewer", plan_.tickets.empty() ? "" : plan_.tickets.at(index_), index_});
+  connection.client.open_connection({parse_origin(url).value().format_authority(), "/api/viewer",
+                                     plan_.tickets.empty() ? "" : plan_.tickets.at(index_), index_});
 }
 
 void Spectator::close_socket(PeerId socket) {
@@ -80,19 +87,22 @@ void Spectator::send_message(PeerId socket, ByteSpan message) {
 }
 
 void Spectator::handle_open(WebSocketClient& client) {
-  client_.record_socket_open(read_monotonic_clock(), get_socket(client));
+  client_.record_socket_open(read_monotonic_clock(), get_connection(client).socket);
   handle_timer();
 }
 
 void Spectator::handle_message(WebSocketClient& client, std::shared_ptr<const ByteVector> message) {
   const TimePoint now = read_monotonic_clock();
   if (is_in_window(now)) ++record_.received_message_count;
-  client_.receive_message(now, get_socket(client), message);
+  const Connection& connection = get_connection(client);
+  record_.last_message_times[connection.url] = now;
+  if (message->size() >= kMinFrameMessageSize) edge_url_ = connection.url;
+  client_.receive_message(now, connection.socket, message);
   handle_timer();
 }
 
 void Spectator::handle_close(WebSocketClient& client) {
-  client_.record_socket_close(read_monotonic_clock(), get_socket(client));
+  client_.record_socket_close(read_monotonic_clock(), get_connection(client).socket);
   handle_timer();
 }
 
@@ -108,9 +118,8 @@ void Spectator::handle_timer() {
   loop_.set_timer(*this, std::max(next_time, now + 1ms));
 }
 
-PeerId Spectator::get_socket(const WebSocketClient& client) const {
-  return std::ranges::find(connections_, &client, [](const Connection& connection) { return &connection.client; })
-      ->socket;
+const Spectator::Connection& Spectator::get_connection(const WebSocketClient& client) const {
+  return *std::ranges::find(connections_, &client, [](const Connection& connection) { return &connection.client; });
 }
 
 // Zipf's law: studio N has 1 / (N + 1) of the popularity of studio 0.
@@ -131,6 +140,7 @@ void Spectator::change_view(TimePoint now, ViewerCore& core) {
   } else if (now >= switch_time_) {
     studio_index_ = plan_.studio_count - (studio_index_ == plan_.studio_count - 1 && plan_.studio_count > 1 ? 2 : 1);
     switch_time_ = kNever;
+    switch_start_time_ = now;
   } else if (random_.draw_uniform() < kStudioChangeShare) {
     studio_index_ = draw_studio();
   } else {
@@ -150,14 +160,21 @@ void Spectator::change_view(TimePoint now, ViewerCore& core) {
 
 bool Spectator::poll_events(ViewerCore& core) {
   const TimePoint now = read_monotonic_clock();
+  checker_.check_timeouts(now);
   while (const std::optional<ViewerEvent> event = core.poll_event(now)) {
     checker_.check_event(now, *event);
     if (history_) history_->record_event(now, *event);
+    const bool is_answer = !event->frames.empty() || event->detail.cause == RefusalCause::kCpuFull;
+    if (is_answer && !std::exchange(has_answer_, true)) record_.answer_time.add_sample(now - join_time_);
     if (event->frames.empty()) continue;
-    if (!instant_time_ && join_time_ >= plan_.burst_start_time) record_.join_time.add_sample(now - join_time_);
+    if (!instant_time_ && join_time_ >= plan_.burst_start_time) {
+      record_.join_time.add_sample(now - join_time_);
+      timings_["join"] = describe_wait(join_time_, now);
+    }
+    if (switch_start_time_ && event->frames.front().stream.site == make_stream_id(studio_index_, 0).site)
+      timings_["switch"] = describe_wait(*std::exchange(switch_start_time_, std::nullopt), now);
     record_instant(now);
   }
-  checker_.check_timeouts(now);
   while (plan_.has_sound && client_.get_viewer().get_subscriber().poll_message(now)) {
     if (is_in_window(now)) ++record_.sound_message_count;
   }
@@ -166,8 +183,20 @@ bool Spectator::poll_events(ViewerCore& core) {
 
 void Spectator::record_instant(TimePoint now) {
   const TimePoint gap_start_time = std::max(instant_time_.value_or(kDistantPast), plan_.window_start_time);
-  longest_gap_ = std::max(longest_gap_, std::min(now, plan_.window_end_time) - gap_start_time);
+  const TimePoint gap_end_time = std::min(now, plan_.window_end_time);
+  longest_gap_ = std::max(longest_gap_, gap_end_time - gap_start_time);
+  if (gap_end_time - gap_start_time >= kMinListedGap)
+    timings_["gaps"].push_back(describe_wait(gap_start_time, gap_end_time));
   instant_time_ = now;
+  instant_edge_url_ = edge_url_;
+}
+
+nlohmann::json Spectator::describe_wait(TimePoint start_time, TimePoint end_time) const {
+  return {{"start_s", to_seconds(start_time - plan_.origin_time)},
+          {"ms", (end_time - start_time) / 1ms},
+          {"studio", studio_index_},
+          {"previous_edge", instant_edge_url_},
+          {"edge", edge_url_}};
 }
 
 }  // namespace viewcast

@@ -25,6 +25,7 @@ class Spectator final : BrowserHost, WebSocketListener, TimerHandler {
 
     WebSocketClient client;
     PeerId socket = PeerId::kNone;  // kNone if the object is free for the next connection.
+    std::string url;
   };
 
   void open_socket(PeerId socket, const std::string& url) override;
@@ -35,7 +36,7 @@ class Spectator final : BrowserHost, WebSocketListener, TimerHandler {
   void handle_close(WebSocketClient& client) override;
   void handle_timer() override;
 
-  [[nodiscard]] PeerId get_socket(const WebSocketClient& client) const;
+  [[nodiscard]] const Connection& get_connection(const WebSocketClient& client) const;
   [[nodiscard]] bool is_in_window(TimePoint time) const {
     return time >= plan_.window_start_time && time < plan_.window_end_time;
   }
@@ -44,6 +45,7 @@ class Spectator final : BrowserHost, WebSocketListener, TimerHandler {
   // Returns whether the core has a message to send.
   bool poll_events(ViewerCore& core);
   void record_instant(TimePoint now);
+  [[nodiscard]] nlohmann::json describe_wait(TimePoint start_time, TimePoint end_time) const;
 
   const LoadPlan& plan_;
   const uint32_t index_;
@@ -60,7 +62,12 @@ class Spectator final : BrowserHost, WebSocketListener, TimerHandler {
   uint16_t studio_index_;
   uint16_t camera_index_ = 0;  // The first in the ranking.
   std::optional<TimePoint> instant_time_;
-  Duration longest_gap_{};  // Within the window.
+  Duration longest_gap_{};                      // Within the window.
+  std::string edge_url_;                        // Of the last message that was large enough for a frame.
+  std::string instant_edge_url_;                // edge_url_ at instant_time_.
+  std::optional<TimePoint> switch_start_time_;  // Until an instant has the new studio.
+  nlohmann::json timings_;
+  bool has_answer_ = false;
 };
 
 }  // namespace viewcast

@@ -10,7 +10,7 @@ const [link, startText, endText, lengthText] = process.argv.slice(2);
 const { chromium } = createRequire(new URL("../../web/package.json", import.meta.url))("playwright-core");
 const sleepUntil = (timeS) => sleep(Math.max(0, 1000 * timeS - Number(process.hrtime.bigint() / 1_000_000n)));
 
-// Runs in the page. A payload starts with its true capture time in microseconds.
+// Runs in the page. A payload starts with its true capture time in microseconds of Unix time.
 async function startViewer({ token, rankingLength }) {
   const { Viewer } = await import("/viewcast.js");
   const record = { instants: [], violations: { order: 0, window: 0 } };
@@ -40,7 +40,8 @@ const [startS, endS] = [Number(startText), Number(endText)];
 await sleepUntil(endS + 0.6);
 const { instants, violations } = await record.jsonValue();
 await browser.close();
-const measured = instants.filter(({ captureS }) => captureS >= startS && captureS < endS);
+const unixOffsetS = Date.now() / 1000 - Number(process.hrtime.bigint()) / 1e9;
+const measured = instants.filter(({ captureS }) => captureS >= startS + unixOffsetS && captureS < endS + unixOffsetS);
 const frameCount = measured.reduce((sum, instant) => sum + instant.frameCount, 0);
 const gapsMs = measured.slice(1).map((instant, index) => instant.deliveryMs - measured[index].deliveryMs);
 console.log(

@@ -3,6 +3,11 @@
 #include <arpa/inet.h>
 #include <netinet/tcp.h>
 
+#include <cstring>
+#include <map>
+
+#include "platform/runtime/address_text.h"
+
 namespace viewcast {
 namespace {
 
@@ -25,6 +30,16 @@ SSL_CTX* get_tls_context() {
   return context.get();
 }
 
+// Only the first call for an `authority` blocks.
+sockaddr_in resolve_server(const std::string& authority) {
+  thread_local std::map<std::string, SocketAddress> addresses;
+  const auto [entry, is_new] = addresses.try_emplace(authority);
+  if (is_new) entry->second = resolve_socket_address(authority);
+  sockaddr_in server{AF_INET, htons(entry->second.port)};
+  std::memcpy(&server.sin_addr, &entry->second.ip[12], sizeof(server.sin_addr));
+  return server;
+}
+
 }  // namespace
 
 void WebSocketClient::open_connection(WebSocketTarget target) {
@@ -33,10 +48,12 @@ void WebSocketClient::open_connection(WebSocketTarget target) {
   socket_ = FileDescriptor(check_system_call(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0), "socket"));
   const int is_enabled = 1;
   setsockopt(socket_.get(), IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof(int));
-  setsockopt(socket_.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &is_enabled, sizeof(int));
-  const sockaddr_in source{AF_INET, 0, {htonl(0x7F10'0001 + target_.client_index)}};
-  check_system_call(bind(socket_.get(), reinterpret_cast<const sockaddr*>(&source), sizeof(source)), "bind");
-  const sockaddr_in server{AF_INET, htons(target_.port), {htonl(INADDR_LOOPBACK)}};
+  const sockaddr_in server = resolve_server(target_.authority);
+  if (server.sin_addr.s_addr == htonl(INADDR_LOOPBACK)) {
+    setsockopt(socket_.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &is_enabled, sizeof(int));
+    const sockaddr_in source{AF_INET, 0, {htonl(0x7F10'0001 + target_.client_index)}};
+    check_system_call(bind(socket_.get(), reinterpret_cast<const sockaddr*>(&source), sizeof(source)), "bind");
+  }
   // The handshake reports a failure.
   std::ignore = connect(socket_.get(), reinterpret_cast<const sockaddr*>(&server), sizeof(server));
   tls_.reset(SSL_new(get_tls_context()));
@@ -71,8 +88,8 @@ bool WebSocketClient::continue_handshake() {
     return false;
   }
   const std::string request =
-      "GET " + target_.path +
-      " HTTP/1.1\r\nHost: 127.0.0.1\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"
+      "GET " + target_.path + " HTTP/1.1\r\nHost: " + target_.authority +
+      "\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"
       "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n" +
       (target_.token.empty() ? "" : "Sec-WebSocket-Protocol: viewcast, bearer." + target_.token + "\r\n") + "\r\n";
   write_bytes({reinterpret_cast<const uint8_t*>(request.data()), request.size()});

@@ -1,4 +1,4 @@
-// A non-blocking WebSocket client over TLS, to a server on loopback whose certificate it does not verify.
+// A non-blocking WebSocket client over TLS, to an IPv4 server whose certificate it does not verify.
 #pragma once
 
 #include <optional>
@@ -10,10 +10,10 @@
 namespace viewcast {
 
 struct WebSocketTarget {
-  uint16_t port = 0;
+  std::string authority;  // "HOST:PORT".
   std::string path;
   std::string token;          // May be empty.
-  uint32_t client_index = 0;  // Selects the source address, so that each client has its own.
+  uint32_t client_index = 0;  // On loopback it selects the source address, so that each client has its own.
 };
 
 class WebSocketClient;

@@ -255,7 +255,7 @@ typedef enum viewcast_cause {
   VIEWCAST_CAUSE_DOWNLINK_FULL = 3,   /* Of site. */
   VIEWCAST_CAUSE_LAST_HOP_FULL = 4,   /* From the gateway of site to the viewer. */
   VIEWCAST_CAUSE_SITE_DOWN = 5,       /* No gateway of site can be reached. */
-  VIEWCAST_CAUSE_PATH_TOO_LONG = 6,   /* The fastest path from site to peer_site takes delay_us. */
+  VIEWCAST_CAUSE_PATH_TOO_LONG = 6,   /* The fastest path from site to peer_site takes at least delay_us. */
   VIEWCAST_CAUSE_SLOW_CAMERA = 7,     /* The camera at site needs delay_us from capture to its gateway. */
   VIEWCAST_CAUSE_PATH_LOSSY = 8,      /* The path from site to peer_site loses loss_percent of its packets. */
   VIEWCAST_CAUSE_CLOCK_ERROR = 9,     /* The capture times of site are uncertain by delay_us; 0 if unbounded. */
@@ -263,7 +263,7 @@ typedef enum viewcast_cause {
   VIEWCAST_CAUSE_PHASE_GAP = 11,      /* The camera at site captures delay_us from a delivered one at peer_site. */
   VIEWCAST_CAUSE_OFF_AIR = 12,        /* site keeps the stream to itself. */
   VIEWCAST_CAUSE_NO_FRAMES = 13,      /* peer_site has had no usable frame from site for delay_us. No cause is known. */
-  VIEWCAST_CAUSE_LATE_FRAMES = 14,    /* Frames from site are complete at peer_site delay_us after capture. */
+  VIEWCAST_CAUSE_LATE_FRAMES = 14,    /* Frames from site are complete at peer_site up to delay_us after capture. */
   VIEWCAST_CAUSE_KEYFRAME_WAIT = 15,  /* An upper layer is granted, and waits for a key frame from site. */
   VIEWCAST_CAUSE_LAYER_LIMIT = 16,    /* An upper layer is not requested, for the dancer's distance or a layer limit. */
   VIEWCAST_CAUSE_NOT_PERMITTED = 17,  /* The viewer's credential excludes site, or has expired. */
@@ -272,9 +272,9 @@ typedef enum viewcast_cause {
   /* The next instant has no frame of the stream, which was delivered, or else ranked, delay_us ago. Keep its last
      frame. */
   VIEWCAST_CAUSE_FRAME_MISSING = 19,
-  /* Frames from site arrive delay_us after capture: within the deadline, but after their instants. */
+  /* Frames from site arrive up to delay_us after capture: within the deadline, but after their instants. */
   VIEWCAST_CAUSE_MISSED_INSTANTS = 20,
-  VIEWCAST_CAUSE_CAMERA_STALLED = 21, /* The camera at site reports that it captures, but publishes no frames. */
+  VIEWCAST_CAUSE_CAMERA_STALLED = 21, /* The camera at site is connected, but publishes no frames. */
   /* The viewer counts as outside the studio, and such viewers have used their share of the uplink of site. */
   VIEWCAST_CAUSE_OUTSIDE_SHARE_FULL = 22,
   VIEWCAST_CAUSE_CPU_FULL = 23 /* The gateway or edge at site has no CPU time left for the stream. */

@@ -80,7 +80,11 @@ def make_run() -> Run:
         )
         for message in messages
     ]
-    return Run(frames, {VIEWER: records}, operations, messages, {"ber": deliveries})
+    reliable_deliveries = [make_record("subscribed", -1)]
+    reliable_deliveries += [
+        delivery | {"sequence": delivery["digest"] + 1, "is_late": False} for delivery in deliveries
+    ]
+    return Run(frames, {VIEWER: records}, operations, messages, {"ber": deliveries}, {"ber": reliable_deliveries})
 
 
 def get_instant(run: Run, tick: int) -> Record:
@@ -127,11 +131,39 @@ def add_off_air_period(run: Run, exit_code: int = 0) -> None:
 def leak_only_frames(run: Run) -> None:
     add_off_air_period(run)
     run.subscribers.clear()
+    run.reliable_subscribers.clear()
 
 
 def leak_only_track_messages(run: Run) -> None:
     add_off_air_period(run)
     remove_frames(run, range(30), RANKING[:3])
+    run.reliable_subscribers.clear()
+
+
+def leak_only_reliable_messages(run: Run) -> None:
+    add_off_air_period(run)
+    remove_frames(run, range(30), RANKING[:3])
+    run.subscribers.clear()
+
+
+def replace_reliable_message_by_gap(run: Run, reason: str) -> None:
+    run.reliable_subscribers["ber"][10].update(event="gap", reason=reason, count=1)
+
+
+def add_spectator(run: Run) -> None:
+    run.viewers[plan.SPECTATORS[0]] = copy.deepcopy(run.viewers[VIEWER])
+
+
+def blank_spectator_after_edge_fault(run: Run) -> None:
+    remove_frames(run, range(50, 66), RANKING)
+    add_spectator(run)
+    run.viewers[VIEWER] = make_run().viewers[VIEWER]
+    run.operations.append(make_record("edge_fault", 50 * PERIOD_US, kind="crash_edge"))
+
+
+def deliver_late_frame_to_spectator(run: Run, age_us: int) -> None:
+    add_spectator(run)
+    run.viewers[plan.SPECTATORS[0]][-2].update(time_us=269 * PERIOD_US + age_us)
 
 
 def insert_refusal(run: Run, cause: str, reason: str = "offline") -> None:
@@ -206,6 +238,7 @@ PLANTED_FAULTS: list[tuple[str, Callable[[Run], object]]] = [
     ("integrity.undecodable", lambda run: get_instant(run, 20)["frames"][2].pop()),
     ("air.leak", leak_only_frames),
     ("air.leak", leak_only_track_messages),
+    ("air.leak", leak_only_reliable_messages),
     ("air.exit", lambda run: add_off_air_period(run, exit_code=1)),
     ("air.reason", lambda run: insert_refusal(run, "off_air")),
     ("guest.leak", lambda run: run.viewers.update({plan.GUEST_VIEWER: run.viewers[VIEWER]})),
@@ -223,6 +256,17 @@ PLANTED_FAULTS: list[tuple[str, Callable[[Run], object]]] = [
     ("track.capture_time", lambda run: run.subscribers["ber"][0].update(capture_time_us=2001)),
     ("track.space_clock", lambda run: run.subscribers["ber"][0].update(event="space_clock", error_us=2001)),
     ("track.limit", lambda run: run.tracks.append(make_record("limit", 0, track="nyc/voice", error="limit"))),
+    ("reliable.order", lambda run: run.reliable_subscribers["ber"].pop(1)),
+    ("reliable.order", lambda run: run.reliable_subscribers["ber"].pop(20)),
+    ("reliable.order", lambda run: run.reliable_subscribers["ber"].insert(20, run.reliable_subscribers["ber"][20])),
+    ("reliable.digest", lambda run: run.reliable_subscribers["ber"][20].update(digest=20)),
+    ("reliable.late", lambda run: run.reliable_subscribers["ber"][1].update(time_us=300_001)),
+    ("reliable.gap", lambda run: replace_reliable_message_by_gap(run, "lost")),
+    ("reliable.gap", lambda run: replace_reliable_message_by_gap(run, "withheld")),
+    ("reliable.stall", lambda run: run.reliable_subscribers["ber"].__delitem__(slice(200, None))),
+    ("edge.blank", lambda run: run.viewers.update({plan.SPECTATORS[0]: run.viewers[VIEWER][:2]})),
+    ("view.recovery", blank_spectator_after_edge_fault),
+    ("integrity.late", lambda run: deliver_late_frame_to_spectator(run, 600_001)),
     ("load.camera", lambda run: run.frames.extend(run.frames[-20:])),
     ("load.camera", lambda run: run.frames.__delitem__(slice(-20, None))),
     ("load.viewer", lambda run: run.viewers[VIEWER].pop()),
@@ -242,6 +286,17 @@ class AuditCheckerTest(unittest.TestCase):
         insert_record(run, "status", delivery_time_us + 1, stream="nyc/0", state="granted")
         get_frame(run, f"tyo/0@{STOP_TICK}")["time_us"] += 30_001
         self.assertEqual(check_run(run, PLAN).violations, [])
+
+    def test_applies_the_audience_deadline_to_a_spectator(self) -> None:
+        run = make_run()
+        deliver_late_frame_to_spectator(run, 600_000)
+        self.assertEqual(list_failed_checks(run), set())
+
+    def test_accepts_a_withheld_gap_of_an_off_air_period(self) -> None:
+        run = make_run()
+        add_off_air_period(run)
+        replace_reliable_message_by_gap(run, "withheld")
+        self.assertNotIn("reliable.gap", list_failed_checks(run))
 
     def test_accepts_verified_timing_in_the_basic_workload(self) -> None:
         self.assertEqual(list_failed_checks(make_run(), BASIC_PLAN), set())

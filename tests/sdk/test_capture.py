@@ -164,6 +164,8 @@ class SourceTest(unittest.TestCase):
             ([pipe, 'command = ["true"]'], "", b"", "studio/0: the camera has no pose in cameras.toml"),
             ([pipe, pipe], "", b"", "studio/0 has the same source"),
             ([""], "", b"", "needs one of sensor, directory, command and pipe"),
+            (['directory = ""'], "", b"", r"cameras\[0\].directory = .*expected a file's path"),
+            (['pipe = ""'], "", b"", r"cameras\[0\].pipe = .*expected a file's path"),
             ([pipe + "\nloop = true"], "", b"", "loop"),
             (['pipe = "wall.raw"'], "", b"", "or a FIFO"),
             (['sensor = "openni2"'], "", b"", "needs max_capture_delay_ms"),

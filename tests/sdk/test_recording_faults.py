@@ -40,7 +40,7 @@ class OutputFaultTest(SiteTestCase):
     def setUp(self):
         super().setUp()
         (self.site.directory / "frame").write_bytes(b"payload")
-        self.site.start_client("camera", "camera-0", "--input", "frame", "--format", "files", "--loop")
+        self.camera = self.site.start_client("camera", "camera-0", "--input", "frame", "--format", "files", "--loop")
         self.connection = ["--gateway", self.site.address, "--credential", self.site.get_credential("viewer-lobby")]
         self.view = [*self.connection, "--stream", "studio/0"]
         (self.site.directory / "faulty").mkdir()
@@ -77,10 +77,15 @@ class OutputFaultTest(SiteTestCase):
         (self.site.directory / "stall").touch()
         recorder = self.start_with_fault("stall", "record", self.path, *self.view)
         recorder.wait_for_log("granted")
+        time.sleep(3)  # The recorder flushes a chunk of frames each second.
+        refusal_count = recorder.read_log().count("refused")
+        self.camera.process.terminate()
+        wait_until(lambda: recorder.read_log().count("refused") > refusal_count, recorder.read_log)
         self.assertEqual(self.count_frames(), 0)
         recorder.process.terminate()
         (self.site.directory / "stall").unlink()
         recorder.process.wait(TIMEOUT_S)
+        self.assertGreater(self.count_frames(), 0)
         self.assertIn(f"recorded {self.count_frames()} frames", recorder.read_log())
 
     def test_a_failed_sync_fails_each_command_that_writes_a_file(self):

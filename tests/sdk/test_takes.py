@@ -2,6 +2,7 @@
 
 import re
 import subprocess
+import time
 import unittest
 
 from support import DEADLINE_MS, EXECUTABLE
@@ -9,11 +10,16 @@ from support import DEADLINE_MS, EXECUTABLE
 import viewcast
 from viewcast_tools.local_site import TIMEOUT_S, LocalSite, wait_until
 
+JOIN_TIMEOUT_S = 3
+
 
 class TakeTest(unittest.TestCase):
     def setUp(self):
+        self.start_site(DEADLINE_MS)
+
+    def start_site(self, deadline_ms):
         limit = "uplink_limit_mbps = 10\n"
-        self.site = self.enterContext(LocalSite(EXECUTABLE, deadline_ms=DEADLINE_MS, site_configuration=limit))
+        self.site = self.enterContext(LocalSite(EXECUTABLE, deadline_ms=deadline_ms, site_configuration=limit))
         self.site.run_command("credential", "issue", "space", "track", "studio/recorder", "studio/take")
 
     def list_options(self, track_name):
@@ -101,6 +107,25 @@ class TakeTest(unittest.TestCase):
         wait_for_limits([True, False])
         self.send_cue("stop", publish_frames=publish_frames)
         wait_for_limits([True, True])
+
+    def test_start_waits_for_the_key_frame_of_an_upper_layer(self):
+        # The recorder holds a frame that lacks a layer for one deadline.
+        self.start_site(deadline_ms=500)
+        publisher = self.create_publishers(1, layer_count=2)[0][0]
+        other_publisher = self.enterContext(
+            viewcast.Publisher([self.site.address], self.site.get_credential("camera-1"))
+        )
+
+        def publish_frames():
+            time_us, layer = publisher.get_time_us(), viewcast.Layer(b"upper", is_keyframe=False)
+            publisher.publish_frame(b"base", capture_time_us=time_us, is_keyframe=True, upper_layers=[layer])
+            other_publisher.publish_frame(b"base", capture_time_us=time_us, is_keyframe=True)
+
+        self.start_recorder()
+        start_time_s = time.monotonic()
+        self.send_cue("start", publish_frames=publish_frames)
+        # The upper layer never has a key frame, so the recorder uses all of its time to join.
+        self.assertGreater(time.monotonic() - start_time_s, JOIN_TIMEOUT_S)
 
     def test_a_recorder_reports_a_file_that_it_cannot_create_and_records_the_next_take(self):
         _, publish_frames = self.create_publishers(2)

@@ -43,5 +43,19 @@ TEST_F(AddedLatencyTest, OneViewCompletesBeforeTheNextOneBegins) {
   EXPECT_LT(std::min(get_mean_latency_ms("v0", "a/0", 4), get_mean_latency_ms("v1", "a/0", 4)), 30 + 13);
 }
 
+// The stream takes 70% of the uplink, so each frame that the successor repeats delays the next three.
+TEST_F(AddedLatencyTest, ASuccessorRepeatsUpperLayersOfOnlyOnePeriod) {
+  scenario_.stream.fps = 30;
+  scenario_.stream.layers = {{0.25, 0.4}, {3.75, 1}};
+  scenario_.sites[0].gateway_count = 2;
+  scenario_.sites[0].uplink_mbps = 24;
+  add_viewer(scenario_, 1, {"a/0", "a/1", "a/2", "a/3"});
+  add_event(5, {}, scenario::GatewayFault{.site_index = 0});
+  run_scenario(6);
+  EXPECT_LT(get_mean_latency_ms("v0", "a/0", 5), 69);
+  EXPECT_EQ(report_.scores.layer_drops_per_viewer_minute, 0);
+  EXPECT_EQ(count_missed_frames("v0", "a/0", 4, 5.7), 0);
+}
+
 }  // namespace
 }  // namespace viewcast

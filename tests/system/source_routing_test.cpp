@@ -193,8 +193,11 @@ TEST_F(SourceRoutingTest, AKeyFrameThatBarelyFitsTheDeadlineIsAdmitted) {
   scenario_.stream.layers[1].keyframe_size_ratio = 21;
   scenario_.sites[0].uplink_mbps = 25;
   scenario_.links[0].settings.delay_ms = 165;
-  for (scenario::Site& site : scenario_.sites) site.wall_clock_error_ms = 4;
   add_viewer(scenario_, 1, {"a/0", "a/1", "a/2", "a/3"});
+  run_scenario(16);
+  EXPECT_EQ(count_blurred_instants("v0", "a/0", 10), 0);
+
+  for (scenario::Site& site : scenario_.sites) site.wall_clock_error_ms = 4;
   // With its headers this takes 111 ms. The link, the first hop and the rest of the tick take the other 177 ms until
   // the viewer's release.
   constexpr uint32_t kMaxTimelySize = 335'000;

@@ -30,7 +30,7 @@ def _list_deliveries(run: Run, timelines: list[Timeline]) -> Iterator[tuple[str,
         for instant in timeline.instants:
             yield from ((capture.stream, timeline.name, capture.time_us) for capture in instant.captures)
     messages = {record["digest"]: record for record in run.tracks if record["event"] == "message"}
-    for site, records in run.subscribers.items():
+    for site, records in (*run.subscribers.items(), *run.reliable_subscribers.items()):
         for message in filter(None, (messages.get(record.get("digest")) for record in records)):
             yield message["track"], f"{site}/{plan.SUBSCRIBER_NAME}", message["time_us"]
 

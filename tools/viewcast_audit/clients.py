@@ -117,8 +117,8 @@ def _record_event(recorder: Recorder, time_us: int, event: viewcast.Event) -> No
 
 def run_viewer(space: Space, name: str, run_plan: plan.Plan, start_time_us: int) -> None:
     """Sets each view once and never retries. An event's time is read just before the call that returns it."""
-    site, member = name.split("/")
-    recorder = Recorder(space.directory, site, f"viewer-{member}")
+    site = plan.get_site(name)
+    recorder = Recorder(space.directory, plan.get_host_site(name), f"viewer-{name.replace('/', '-')}")
     views = collections.deque(run_plan.views[name])
     request_times_us: collections.deque[int] = collections.deque()
     options = run_plan.get_viewer_options(name)

@@ -10,6 +10,7 @@ from .access_checks import check_access
 from .plan import SECOND_US
 from .reason_checks import check_camera_outage, check_reasons, check_site_outage
 from .records import Record, Run
+from .reliable_checks import check_reliable_subscriptions
 from .track_checks import check_tracks, find_message_losses
 from .viewer_checks import Capture, Timeline, Violation, check_view_timers, index_captures, replay_viewer
 
@@ -57,6 +58,14 @@ def _check_recovery(timeline: Timeline, fault: Record) -> Iterator[Violation]:
     }
     if not has_resumed and not refused.issuperset(ranking):
         yield Violation("view.recovery", timeline.name, start_us, f"no complete instant 1 s after {fault['kind']}")
+
+
+def _check_spectator(timeline: Timeline, edge_faults: list[Record]) -> Iterator[Violation]:
+    """The audience gets only the capacity that the studios leave, so no particular stream is required."""
+    if not timeline.instants:
+        yield Violation("edge.blank", timeline.name, 0, "received no instant")
+    for fault in edge_faults:
+        yield from _check_recovery(timeline, fault)
 
 
 def _measure_tick_spread_us(missed: Capture, captures: list[Capture]) -> int:
@@ -248,8 +257,15 @@ def _summarize_run(run: Run, timelines: list[Timeline]) -> list[str]:
     ]
 
 
+def _summarize_audience_and_reliable_tracks(run: Run, timelines: list[Timeline]) -> str:
+    instant_count = sum(len(timeline.instants) for timeline in timelines if timeline.name in plan.SPECTATORS)
+    counts = collections.Counter(record["event"] for records in run.reliable_subscribers.values() for record in records)
+    return f"{instant_count} instants of spectators; {counts['message']} reliable messages and {counts['gap']} gaps"
+
+
 def check_run(run: Run, run_plan: plan.Plan) -> Result:
     result = Result([*_check_load(run, run_plan), *_check_operations(run), *check_tracks(run)], [])
+    result.violations += check_reliable_subscriptions(run, run_plan.duration_us)
     captures = index_captures(run.frames)
     timelines = [
         replay_viewer(name, records, captures, run_plan, run.clock_error_us) for name, records in run.viewers.items()
@@ -257,12 +273,15 @@ def check_run(run: Run, run_plan: plan.Plan) -> Result:
     faults = _get_operations(run, "fault")
     for timeline in timelines:
         result.violations += [*timeline.violations, *check_view_timers(timeline)]
-        result.violations += check_reasons(timeline, run.frames, faults, run_plan)
+        if timeline.name in plan.SPECTATORS:
+            result.violations += _check_spectator(timeline, _get_operations(run, "edge_fault"))
+        else:
+            result.violations += check_reasons(timeline, run.frames, faults, run_plan)
         for fault in faults:
             if fault["kind"] == "revoke":
                 result.violations += _check_revocation(timeline, fault["time_us"])
     result.violations += check_access(run, timelines)
-    members = [timeline for timeline in timelines if timeline.name not in (plan.REVOKED_VIEWER, plan.GUEST_VIEWER)]
+    members = [timeline for timeline in timelines if timeline.name in set(plan.MEMBER_VIEWERS) - {plan.REVOKED_VIEWER}]
     for cut in _get_operations(run, "cut"):
         result.violations += _check_cut(cut, members)
     result.summary.append(
@@ -273,5 +292,6 @@ def check_run(run: Run, run_plan: plan.Plan) -> Result:
         nearby = [capture for capture in captures.values() if abs(capture.time_us - fault["time_us"]) < plan.SLOT_US]
         _check_fault(fault, members, nearby, message_losses, run_plan, result)
     result.summary += _summarize_run(run, members)
+    result.summary.append(_summarize_audience_and_reliable_tracks(run, timelines))
     result.violations.sort(key=lambda violation: violation.time_us)
     return result

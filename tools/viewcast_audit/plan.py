@@ -3,7 +3,7 @@
 Four studios publish five 15 Mbps streams each. Time is divided into slots; each slot starts with one fault, which heals
 within 4 s, and ends with a window in which the space must have recovered. Times are microseconds from the run's start.
 
-The field workload has time references, asymmetric routes, layers and free-running rigs. The basic one has none of them.
+The field workload has asymmetric routes, layers, free-running rigs and edges. The basic one has none of them.
 """
 
 import itertools
@@ -41,6 +41,12 @@ LAYER_SIZE_SHARES = (0.15, 0.3, 0.55)
 LAYER_UTILITIES = (0.5, 0.8, 1.0)
 SENSOR_FRAMES_PER_SECOND = {"nyc": 30.02, "lon": 29.97, "tyo": 30.0}
 RIG_PUBLISH_DELAY_US = 60_000
+ORIGIN_SITE = SITES[0]  # Its gateways feed the edges, and its machine runs them and their spectators.
+EDGE_SITE = "edge"
+EDGE_INDEXES = (0, 1)
+SPECTATORS = (f"{EDGE_SITE}/v0", f"{EDGE_SITE}/v2")
+AUDIENCE_DEADLINE_MS = 600
+EDGE_FAULT_KINDS = ("crash_edge", "pause_edge", "stop_edge")
 _OUTBOUND_EXTRA_DELAY_MS = {"nyc": 60}
 _LAYER_LIMITS = {f"{site}/{index}": index + 1 for site in SITES for index in (0, 1)}
 
@@ -76,12 +82,13 @@ _LONG_FAULT_KINDS = (
     ("crash_site_off_air_old_state", False),
     ("crash_site_off_air_empty_state", True),
 )
-# Only time references cover these. The route flap replaces the one-way queue, which is its milder form.
+# These need time references or edges. The route flap replaces the one-way queue, which is its milder form.
 _LONG_FIELD_FAULT_KINDS = (
     *(kind for kind in _LONG_FAULT_KINDS if kind[0] != "one_way_queue"),
     ("route_flap", True),
     ("clock_step", False),
     ("clock_step_and_crash", False),
+    *((kind, False) for kind in EDGE_FAULT_KINDS),
 )
 LONG_FAULT_US = 3 * SECOND_US
 
@@ -147,6 +154,15 @@ def get_site(member: str) -> str:
     return member.partition("/")[0]
 
 
+def get_host_site(member: str) -> str:
+    """Returns the site whose machine runs `member`."""
+    return ORIGIN_SITE if member in SPECTATORS else get_site(member)
+
+
+def get_deadline_us(viewer: str) -> int:
+    return 1000 * (AUDIENCE_DEADLINE_MS if viewer in SPECTATORS else DEADLINE_MS)
+
+
 def is_permitted(viewer: str, stream: str) -> bool:
     return viewer != GUEST_VIEWER or get_site(stream) in GUEST_SITES
 
@@ -169,6 +185,7 @@ def _draw_faults(generator: random.Random, duration_us: int, fault_kinds: list[t
             kinds = generator.sample(group, len(group))
         kind, has_storm = kinds.pop()
         site = REVOKED_SITE if kind == "crash_site_old_state" else generator.choice(SITES)
+        site = ORIGIN_SITE if kind in EDGE_FAULT_KINDS else site
         time_us = slot_us + generator.randrange(100_000)
         fault_duration_us = generator.randrange(80_000, 1_000_000) if group is short_kinds else LONG_FAULT_US
         faults.append(Fault(kind, site, time_us, fault_duration_us, has_storm))
@@ -215,5 +232,6 @@ def draw_plan(
     slot_count = 1 + len(fault_kinds)
     duration_us = duration_s * SECOND_US if duration_s else FIRST_SLOT_US + slot_count * SLOT_US
     faults = _draw_faults(generator, duration_us, fault_kinds)
-    views = {viewer: _draw_views(generator, faults, viewer.endswith("v0")) for viewer in VIEWERS}
+    viewers = (*VIEWERS, *SPECTATORS) if is_field else VIEWERS
+    views = {viewer: _draw_views(generator, faults, viewer.endswith("v0")) for viewer in viewers}
     return Plan(duration_us, uplink_scale, faults, views, is_field, seed, rate_scale)

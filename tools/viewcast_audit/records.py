@@ -44,6 +44,11 @@ class Recorder:
     def append_record(self, event: str, **fields: object) -> None:
         self._file.write(json.dumps({"event": event, **fields}) + "\n")
 
+    def append_unexpected_exit(self, name: str, exit_code: int | None) -> None:
+        """Appends nothing if `exit_code` is None, which means that the process is running."""
+        if exit_code is not None:
+            self.append_record("unexpected_exit", time_us=get_time_us(), name=name, exit_code=exit_code)
+
 
 @dataclass
 class Run:
@@ -52,6 +57,7 @@ class Run:
     operations: list[Record]
     tracks: list[Record] = field(default_factory=list)
     subscribers: dict[str, list[Record]] = field(default_factory=dict)
+    reliable_subscribers: dict[str, list[Record]] = field(default_factory=dict)
     clock_error_us: int = 0
 
 
@@ -86,11 +92,13 @@ def read_run(directory: Path) -> Run:
             if name.startswith("camera-"):
                 run.frames += records
             elif name.startswith("viewer-"):
-                run.viewers[f"{site}/{name.removeprefix('viewer-')}"] = records
+                run.viewers[name.removeprefix("viewer-").replace("-", "/")] = records
             elif name == "track":
                 run.tracks += records
             elif name == "subscriber":
                 run.subscribers[site] = records
+            elif name == "reliable-subscriber":
+                run.reliable_subscribers[site] = records
             else:
                 run.operations += [record | {"site": site} for record in records]
     run.operations.sort(key=lambda record: record["time_us"])

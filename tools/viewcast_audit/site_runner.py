@@ -14,6 +14,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from . import clients, clock_sampler, plan, track_clients
+from .edge_runner import EdgeRunner
 from .proxy import Proxy, ProxyFaults
 from .records import Recorder, get_time_us, sleep_until
 from .space import Space
@@ -41,6 +42,7 @@ class SiteRunner(contextlib.ExitStack):
         self._gateways: dict[int, subprocess.Popen[bytes]] = {}
         self._old_states: dict[int, dict[Path, bytes]] = {}
         self._cameras: dict[str, multiprocessing.Process] = {}
+        self._edges = self.enter_context(EdgeRunner(space, self._recorder))
 
     def run_plan(self, start_time_us: int, has_own_clock: bool) -> None:
         space, site = self._space, self._site
@@ -56,14 +58,20 @@ class SiteRunner(contextlib.ExitStack):
             self._start_gateway(index)
         for index in range(plan.CAMERA_COUNT):
             self._start_camera(f"{site}/{index}")
+        if self._plan.is_field and site == plan.ORIGIN_SITE:
+            self._edges.start_edges()
         track_processes = {
             function.__name__: self._start_function(function, space, site)
-            for function in (track_clients.run_track_publisher, track_clients.run_track_subscriber)
+            for function in (
+                track_clients.run_track_publisher,
+                track_clients.run_track_subscriber,
+                track_clients.run_reliable_subscriber,
+            )
         }
         viewers = [
             self._start_function(clients.run_viewer, space, name, self._plan, start_time_us)
-            for name in plan.VIEWERS
-            if plan.get_site(name) == site
+            for name in self._plan.views
+            if plan.get_host_site(name) == site
         ]
         for fault in self._plan.faults:
             if fault.site == site:
@@ -71,15 +79,12 @@ class SiteRunner(contextlib.ExitStack):
         for viewer in viewers:
             viewer.join()
         for index in plan.GATEWAY_INDEXES:
-            self._record_unexpected_exit(f"gateway {index}", self._gateways[index].poll())
+            self._recorder.append_unexpected_exit(f"gateway {index}", self._gateways[index].poll())
         for name, process in (*self._cameras.items(), *track_processes.items(), ("proxy", proxy)):
-            self._record_unexpected_exit(name, process.exitcode)
+            self._recorder.append_unexpected_exit(name, process.exitcode)
+        self._edges.record_unexpected_exits()
         # Other sites' viewers may end slightly later.
         sleep_until(get_time_us() + plan.SECOND_US)
-
-    def _record_unexpected_exit(self, name: str, exit_code: int | None) -> None:
-        if exit_code is not None:
-            self._recorder.append_record("unexpected_exit", time_us=get_time_us(), name=name, exit_code=exit_code)
 
     def _start_function(self, function: Callable[..., None], *arguments: object) -> multiprocessing.Process:
         process = multiprocessing.Process(target=function, args=arguments)
@@ -115,7 +120,7 @@ class SiteRunner(contextlib.ExitStack):
         self.callback(self._gateways[index].kill)
 
     def _kill_gateway(self, index: int) -> None:
-        self._record_unexpected_exit(f"gateway {index}", self._gateways[index].poll())
+        self._recorder.append_unexpected_exit(f"gateway {index}", self._gateways[index].poll())
         self._gateways[index].kill()
 
     def _find_active_index(self) -> int:
@@ -172,6 +177,8 @@ class SiteRunner(contextlib.ExitStack):
             case "clock_step" | "clock_step_and_crash":
                 crashed_indexes = [active_index] if fault.kind == "clock_step_and_crash" else []
                 self._step_and_restore_clocks(random.Random(fault.time_us), crashed_indexes, end_time_us)
+            case kind if kind in plan.EDGE_FAULT_KINDS:
+                self._edges.apply_fault(kind)
             case "starvation":
                 self._starve_processes(proxy, random.Random(fault.time_us), end_time_us)
         self._recorder.append_record("healed", time_us=get_time_us(), kind=fault.kind)
@@ -280,7 +287,7 @@ class SiteRunner(contextlib.ExitStack):
 
     def _restart_cameras(self, restart_time_us: int) -> None:
         for stream, process in self._cameras.items():
-            self._record_unexpected_exit(stream, process.exitcode)
+            self._recorder.append_unexpected_exit(stream, process.exitcode)
             process.kill()
         sleep_until(restart_time_us)
         for stream in self._cameras:

@@ -44,6 +44,8 @@ class Space:
         return self._get_address(gateway[0], 10 + 20 * gateway[1] + 2 * SITES.index(peer[0]) + peer[1])
 
     def get_client_addresses(self, site: str) -> list[str]:
+        if site == plan.EDGE_SITE:
+            return ["{}:{}".format(*self._get_address(plan.ORIGIN_SITE, 2 + index)) for index in plan.EDGE_INDEXES]
         return ["{}:{}".format(*self.get_gateway_address((site, index))) for index in GATEWAY_INDEXES]
 
     def get_credential_path(self, role: str, member: str) -> Path:
@@ -52,6 +54,9 @@ class Space:
 
     def get_gateway_path(self, gateway: Gateway, suffix: str) -> Path:
         return self.directory / "gateways" / f"{gateway[0]}-{gateway[1]}{suffix}"
+
+    def get_edge_path(self, index: int, suffix: str) -> Path:
+        return self.get_gateway_path((plan.EDGE_SITE, index), suffix)
 
     def list_state_paths(self, gateway: Gateway) -> list[Path]:
         """The files that the gateway has stored, apart from gateway.revocations."""
@@ -75,7 +80,10 @@ class Space:
         counts = ("--gateways", str(len(GATEWAY_INDEXES)), "--cameras", str(plan.CAMERA_COUNT))
         self.run_command("credential", "issue", "space", "site", *SITES, *counts)
         subscribers = (f"{site}/{plan.SUBSCRIBER_NAME}" for site in SITES)
-        self.run_command("credential", "issue", "space", "viewer", *plan.MEMBER_VIEWERS, *subscribers)
+        self.run_command("credential", "issue", "space", "viewer", *plan.MEMBER_VIEWERS, *plan.SPECTATORS, *subscribers)
+        self.run_command(
+            "credential", "issue", "space", "edge", *(f"{plan.EDGE_SITE}/{index}" for index in plan.EDGE_INDEXES)
+        )
         guest_limits = ("--sites", ",".join(plan.GUEST_SITES))
         self.run_command("credential", "issue", "space", "viewer", plan.GUEST_VIEWER, *guest_limits)
         self.run_command("credential", "issue", "space", "track", *(f"{site}/{plan.TRACK_NAME}" for site in SITES))
@@ -85,6 +93,17 @@ class Space:
         for gateway in ((site, index) for site in SITES for index in GATEWAY_INDEXES):
             shutil.copy(self.get_revocations_path(False), self.get_gateway_path(gateway, ".crl"))
             self.get_gateway_path(gateway, ".toml").write_text(self._format_configuration(gateway, run_plan))
+        for index in plan.EDGE_INDEXES:
+            self.get_edge_path(index, ".toml").write_text(self._format_edge_configuration(index))
+
+    def _format_edge_configuration(self, index: int) -> str:
+        origin_addresses = [self.get_gateway_address((plan.ORIGIN_SITE, gateway)) for gateway in GATEWAY_INDEXES]
+        return (
+            f'[edge]\nlisten = "{self.get_client_addresses(plan.EDGE_SITE)[index]}"\nuplink_mbps = 1000\n'
+            f'credential = "../space/credentials/{plan.EDGE_SITE}/edge-{index}.pem"\n'
+            f"[audience]\npublic = true\ndeadline_ms = {plan.AUDIENCE_DEADLINE_MS}\n"
+            f'[[parents]]\nname = "{plan.ORIGIN_SITE}"\naddresses = {_format_addresses(origin_addresses)}\n'
+        )
 
     def _format_configuration(self, gateway: Gateway, run_plan: plan.Plan) -> str:
         site, index = gateway

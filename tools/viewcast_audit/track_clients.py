@@ -1,4 +1,4 @@
-"""A publisher and a subscriber of audio-like tracks on the public Python SDK."""
+"""A publisher of an audio-like track, a live subscriber and a reliable one, on the public Python SDK."""
 
 import itertools
 import os
@@ -39,10 +39,33 @@ def _record_space_clock(subscriber: TrackClient, recorder: Recorder) -> None:
         recorder.append_record("space_clock", time_us=before_us, error_us=error_us, error_bound_us=clock.error_us)
 
 
+def _create_subscriber(space: Space, site: str) -> TrackClient:
+    credential_path = space.get_credential_path("viewer", f"{site}/{plan.SUBSCRIBER_NAME}")
+    return TrackClient(space.get_client_addresses(site), credential_path)
+
+
+def run_reliable_subscriber(space: Space, site: str) -> None:
+    recorder = Recorder(space.directory, site, "reliable-subscriber")
+    with _create_subscriber(space, site) as subscriber:
+        subscriber.set_reliable_subscriptions(["*/*"])
+        recorder.append_record("subscribed", time_us=get_time_us())
+        while True:
+            time_us = get_time_us()
+            if (message := subscriber.poll_message()) is None:
+                select.select([subscriber], [], [], _WAKE_PERIOD_S)
+                continue
+            fields = {"time_us": time_us, "track": message.track, "sequence": message.sequence}
+            if message.gap:
+                recorder.append_record("gap", **fields, reason=message.gap, count=message.gap_message_count)
+            else:
+                recorder.append_record(
+                    "message", **fields, digest=hash_payload(message.payload), is_late=message.is_late
+                )
+
+
 def run_track_subscriber(space: Space, site: str) -> None:
     recorder = Recorder(space.directory, site, "subscriber")
-    credential_path = space.get_credential_path("viewer", f"{site}/{plan.SUBSCRIBER_NAME}")
-    with TrackClient(space.get_client_addresses(site), credential_path) as subscriber:
+    with _create_subscriber(space, site) as subscriber:
         subscriber.set_subscriptions(["*/*"])
         next_clock_time_us = 0
         while True:

@@ -10,7 +10,7 @@ import itertools
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-from .plan import DEADLINE_MS, FRAMES_PER_SECOND, SECOND_US, Plan, get_site
+from .plan import FRAMES_PER_SECOND, SECOND_US, Plan, get_deadline_us, get_site
 from .records import Record
 
 _SYNC_WINDOW_US = 33_000
@@ -207,7 +207,8 @@ class _Replay:
             self._require(False, "integrity.digest", f"{stream} never sent {digest}")
             return None
         age_us = self._time_us - capture.time_us
-        self._require(age_us <= DEADLINE_MS * 1000 + self._clock_error_us, "integrity.late", f"{stream}: {age_us} us")
+        max_age_us = get_deadline_us(self._timeline.name) + self._clock_error_us
+        self._require(age_us <= max_age_us, "integrity.late", f"{stream}: {age_us} us")
         previous_index = self._last_indexes.get((stream, 0), -1)
         self._require(
             capture.index > previous_index, "integrity.order", f"{stream}: {capture.index} after {previous_index}"

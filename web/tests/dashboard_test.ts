@@ -90,6 +90,64 @@ void describe("the dashboard of 32 sites", () => {
     await waitForText("#tree li li li", /^viewer wall-of-rehearsal-studio-7, rank 1: flowing$/);
   });
 
+  void test("the stream buttons are one tab stop, and the arrow keys select among them", async () => {
+    await page.getByRole("searchbox").press("Tab");
+    await page.keyboard.press("ArrowRight");
+    await waitForText("#tree h3", /^rehearsal-studio-1\/0$/);
+    await page.keyboard.press("Tab");
+    assert.equal(await page.locator("#streams :focus").count(), 0);
+  });
+
+  async function serveRefusedStream(): Promise<void> {
+    await page.route("**/api/space", (route) => {
+      const status = makeStatus(++gateway.pollCount);
+      const detail = { cause: "uplink_full", text: "the uplink of rehearsal-studio-5 is full" };
+      const entry = { stream: "rehearsal-studio-5/0", state: "bandwidth", is_refused: true, layer_states: [], detail };
+      status.gateways[0].viewers[0]?.ranking.push(entry);
+      status.problems = [
+        makeProblem({
+          kind: "uplink_full",
+          severity: "warning",
+          site: "rehearsal-studio-5",
+          description: detail.text,
+          viewer_sites: ["rehearsal-studio-0"],
+        }),
+      ];
+      return route.fulfill({ json: status });
+    });
+    await waitForText("#viewers .chip.bad", /refused/);
+  }
+
+  void test("a site whose viewer lacks a stream shows the remote cause, and a search opens that stream", async () => {
+    await serveRefusedStream();
+    await page.getByLabel("Site").selectOption("rehearsal-studio-0");
+    await waitForText("#sites .warning", /^lacks streams: uplink full at rehearsal-studio-5$/);
+    await waitForText("#problems", /the uplink of rehearsal-studio-5 is full/);
+    await page.getByRole("searchbox").fill("wall-of-rehearsal-studio-0");
+    await waitForText("#tree h3", /^rehearsal-studio-5\/0$/);
+  });
+
+  void test("a phone shows the whole reason of a refusal without horizontal scrolling", async () => {
+    await page.setViewportSize({ width: 360, height: 640 });
+    await serveRefusedStream();
+    const rightEdge = await page.locator("#viewers .chip.bad").evaluate((chip) => chip.getBoundingClientRect().right);
+    const tableEdge = await page.locator("#viewers").evaluate((table) => table.getBoundingClientRect().right);
+    assert.ok(rightEdge <= tableEdge, `the reason ends at ${rightEdge} px, and its card at ${tableEdge} px`);
+  });
+
+  void test("a site's state says that a recurring fault has recovered, unless another fault is present", async () => {
+    const camera = makeProblem({
+      kind: "camera_offline",
+      severity: "warning",
+      site: "rehearsal-studio-1",
+      is_recovered: true,
+    });
+    gateway.problems = [camera];
+    await waitForText("#sites .notice", /^recovered from camera offline$/);
+    gateway.problems = [camera, { ...camera, kind: "gateway_down", is_recovered: false }];
+    await waitForText("#sites .warning", /^gateway down, and 1 more$/);
+  });
+
   void test("selected text survives redraws, although its figure changes", async () => {
     await page.locator("#problems li").selectText();
     const getSelectedText = () => page.evaluate(() => String(getSelection()));
@@ -149,6 +207,11 @@ void describe("the dashboard of 32 sites", () => {
       [[makeProblem({ site: "syd", is_recurring: true })], "#verdict.critical", /^Repeatedly disconnected: syd$/],
       [[{ ...camera, severity: "notice" }], "#verdict.notice", /some streams are coarse$/],
       [[offAir], "#verdict.notice", /^Off the air: nyc$/],
+      [
+        ["camera 0", "the sound"].map((subject) => ({ ...offAir, subject })),
+        "#verdict",
+        /^Off the air: nyc \(camera 0, the sound\)$/,
+      ],
       [[camera, offAir], "#verdict.warning", /^1 warning at zrh. Off the air: nyc$/],
     ] as const) {
       gateway.problems = [...problems];
@@ -331,7 +394,7 @@ void describe("the dashboard of a running space", () => {
 
   void test("a restarted gateway shows the site's figures, and what happened while it was down", async () => {
     const expected =
-      /From gateway 0 of home.*home gateway 0 does not respond.*home[a-z, \d]*2 of 2gateway \d3 of 4.*nativeaway/s;
+      /From gateway 0 of home.*home gateway 0 does not respond.*home[a-z, \d]*2 of 2gateway \d3 of 4.*nativehome\/0[^/]*away/s;
     await waitUntil(
       "gateway 0 has the picture",
       async () => (await loadDashboard()) && expected.test((await page.textContent("body")) ?? ""),

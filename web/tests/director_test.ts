@@ -52,89 +52,94 @@ async function waitForPointer(page: Page, range: [number, number] | undefined): 
   });
 }
 
-void test("a director talks, points and leads, and a guest cannot", { skip: IS_FIREFOX }, async (context) => {
-  const space = new DelayedSpace(context);
-  await space.startSites(context);
-  const [home, away] = [await space.findActiveGateway("home"), await space.findActiveGateway("away")];
-  const [directorToken, guestToken] = [
-    space.issueToken("anna", "--director"),
-    space.issueToken("critic", "--expires 1h"),
-  ];
-  const runAirCommand = (setting: string) =>
-    space.runCommand(`air ${setting} http://${home.host}:7480 --token-file token`);
+void test(
+  "a director talks, points and leads, and a guest can neither do that nor hear her",
+  { skip: IS_FIREFOX },
+  async (context) => {
+    const space = new DelayedSpace(context);
+    await space.startSites(context);
+    const [home, away] = [await space.findActiveGateway("home"), await space.findActiveGateway("away")];
+    const [directorToken, guestToken] = [
+      space.issueToken("anna", "--director"),
+      space.issueToken("critic", "--expires 1h"),
+    ];
+    const runAirCommand = (setting: string) =>
+      space.runCommand(`air ${setting} http://${home.host}:7480 --token-file token`);
 
-  const browser = await launchBrowser({}, FAKE_MICROPHONE_ARGUMENTS);
-  context.after(() => browser.close());
-  const errors: string[] = [];
-  const openUrl = async (url: string) => {
-    const page = await openPage(browser);
-    page.on("pageerror", (error) => errors.push(error.message));
-    await page.addInitScript(observePage);
-    await page.goto(url);
-    return page;
-  };
+    const browser = await launchBrowser({}, FAKE_MICROPHONE_ARGUMENTS);
+    context.after(() => browser.close());
+    const errors: string[] = [];
+    const openUrl = async (url: string) => {
+      const page = await openPage(browser);
+      page.on("pageerror", (error) => errors.push(error.message));
+      await page.addInitScript(observePage);
+      await page.goto(url);
+      return page;
+    };
 
-  const guest = await openUrl(`${home.url}/?panels=details#token=${guestToken}`);
-  await guest.locator("#ranking li", { hasText: "granted" }).waitFor();
-  assert.equal(await guest.getByRole("button", { name: "Talk" }).count(), 0);
-  assert.equal(await guest.evaluate(openPublisherSocket, guestToken), false);
-  assert.equal(await guest.evaluate(openPublisherSocket, directorToken), true);
-  await guest.close();
+    const guest = await openUrl(`${home.url}/?panels=details&sound=on#token=${guestToken}`);
+    await guest.locator("#ranking li", { hasText: "granted" }).waitFor();
+    assert.equal(await guest.getByRole("button", { name: "Talk" }).count(), 0);
+    assert.equal(await guest.evaluate(openPublisherSocket, guestToken), false);
+    assert.equal(await guest.evaluate(openPublisherSocket, directorToken), true);
 
-  const wall = await openUrl(
-    `${away.url}/?panels=none&sound=on&view=${WALL_POSITION.join()},0,1,0#token=${SITE_TOKEN}`,
-  );
-  const director = await openUrl(`${home.url}/?panels=details&view=0,2,4,0,1,0#token=${directorToken}`);
-  const pressButton = (name: string) => director.getByRole("button", { name }).click();
-  let peakSample = 0;
-  space
-    .startViewcast(
-      `audio receive ${space.formatGatewayOptions("far")} --credential space/credentials/far/viewer-page.pem --track */page-voice --output -`,
-    )
-    .stdout?.on("data", (bytes: Buffer) => {
-      for (let offset = 0; offset + 1 < bytes.length; offset += 2)
-        peakSample = Math.max(peakSample, bytes.readInt16LE(offset));
-    });
-  const waitForVoice = () => {
-    peakSample = 0;
-    return waitUntil("the far site hears the director", () => Promise.resolve(peakSample > 1000));
-  };
+    const wall = await openUrl(
+      `${away.url}/?panels=none&sound=on&view=${WALL_POSITION.join()},0,1,0#token=${SITE_TOKEN}`,
+    );
+    const director = await openUrl(`${home.url}/?panels=details&view=0,2,4,0,1,0#token=${directorToken}`);
+    const pressButton = (name: string) => director.getByRole("button", { name }).click();
+    let peakSample = 0;
+    space
+      .startViewcast(
+        `audio receive ${space.formatGatewayOptions("far")} --credential space/credentials/far/viewer-page.pem --track */page-voice --output -`,
+      )
+      .stdout?.on("data", (bytes: Buffer) => {
+        for (let offset = 0; offset + 1 < bytes.length; offset += 2)
+          peakSample = Math.max(peakSample, bytes.readInt16LE(offset));
+      });
+    const waitForVoice = () => {
+      peakSample = 0;
+      return waitUntil("the far site hears the director", () => Promise.resolve(peakSample > 1000));
+    };
 
-  await waitForEye(wall, WALL_POSITION);
-  await pressButton("Lead walls");
-  await waitForEye(wall, [0, 2, 4]);
-  await pressButton("Point");
-  await waitForPointer(wall, [0.48, 0.52]);
-  await director.locator("#picture").click({ position: { x: 120, y: 330 } });
-  await waitForPointer(wall, [0.1, 0.45]);
-  await pressButton("Talk");
-  await waitForVoice();
-  await wall.locator("#tracks label", { hasText: /page-voice.*playing/ }).waitFor({ state: "attached" });
-  assert.equal(await director.evaluate(() => observed.microphone?.getSettings().echoCancellation), true);
-  assert.equal(await director.locator("#tracks label").count(), 0, "she does not hear herself");
+    await waitForEye(wall, WALL_POSITION);
+    await pressButton("Lead walls");
+    await waitForEye(wall, [0, 2, 4]);
+    await pressButton("Point");
+    await waitForPointer(wall, [0.48, 0.52]);
+    await director.locator("#picture").click({ position: { x: 120, y: 330 } });
+    await waitForPointer(wall, [0.1, 0.45]);
+    await pressButton("Talk");
+    await waitForVoice();
+    await wall.locator("#tracks label", { hasText: /page-voice.*playing/ }).waitFor({ state: "attached" });
+    assert.equal(await director.evaluate(() => observed.microphone?.getSettings().echoCancellation), true);
+    assert.equal(await director.locator("#tracks label").count(), 0, "she does not hear herself");
+    assert.equal(await guest.locator("#tracks label").count(), 0, "a guest does not hear her");
+    await guest.close();
 
-  await director.locator("#ranking li", { hasText: "granted" }).waitFor();
-  runAirCommand("off");
-  await director.locator("#ranking li", { hasText: "off the air" }).waitFor();
-  await director.getByText("so only home gets what you send").waitFor();
-  await waitForEye(wall, WALL_POSITION);
-  runAirCommand("on");
-  await waitForEye(wall, [0, 2, 4]);
+    await director.locator("#ranking li", { hasText: "granted" }).waitFor();
+    runAirCommand("off");
+    await director.locator("#ranking li", { hasText: "off the air" }).waitFor();
+    await director.getByText("so only home gets what you send").waitFor();
+    await waitForEye(wall, WALL_POSITION);
+    runAirCommand("on");
+    await waitForEye(wall, [0, 2, 4]);
 
-  (await space.findActiveGateway("home")).process?.kill("SIGKILL");
-  for (let count = 0; count < 4; ++count) await director.keyboard.press("d");
-  await waitForEye(wall, [1, 2, 4]);
-  await waitForVoice();
-  await pressButton("Point");
-  await waitForPointer(wall, undefined);
+    (await space.findActiveGateway("home")).process?.kill("SIGKILL");
+    for (let count = 0; count < 4; ++count) await director.keyboard.press("d");
+    await waitForEye(wall, [1, 2, 4]);
+    await waitForVoice();
+    await pressButton("Point");
+    await waitForPointer(wall, undefined);
 
-  space.runCommand("credential revoke space viewer home/anna");
-  await waitForEye(wall, WALL_POSITION);
-  await director.getByText("Not sent: no gateway takes this page's messages").waitFor();
+    space.runCommand("credential revoke space viewer home/anna");
+    await waitForEye(wall, WALL_POSITION);
+    await director.getByText("Not sent: no gateway takes this page's messages").waitFor();
 
-  await director.close();
-  const studio = await openUrl(`${away.url}/?panels=details&view=2,2,4,0,1,0#token=${SITE_TOKEN}`);
-  await studio.getByRole("button", { name: "Lead walls" }).click();
-  await waitForEye(wall, [2, 2, 4]);
-  assert.deepEqual(errors, []);
-});
+    await director.close();
+    const studio = await openUrl(`${away.url}/?panels=details&view=2,2,4,0,1,0#token=${SITE_TOKEN}`);
+    await studio.getByRole("button", { name: "Lead walls" }).click();
+    await waitForEye(wall, [2, 2, 4]);
+    assert.deepEqual(errors, []);
+  },
+);

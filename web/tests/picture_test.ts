@@ -91,6 +91,23 @@ void describe("the viewer page's picture", () => {
     assert.equal((await renderImages(images)).runs, ".KRK.");
   });
 
+  void test("a resized picture is drawn again before the browser shows it", async () => {
+    await showStudio(FRONT_VIEW);
+    const cornerColor = await page.evaluate(() => {
+      const picture = document.getElementById("picture") as HTMLElement;
+      picture.style.width = "300px";
+      // This observer runs after the page's, and before the frame is shown.
+      return new Promise<number[]>((resolve) =>
+        new ResizeObserver(() => {
+          const context = document.createElement("canvas").getContext("2d") as CanvasRenderingContext2D;
+          context.drawImage(document.getElementById("scene") as HTMLCanvasElement, 0, 0);
+          resolve([...context.getImageData(0, 0, 1, 1).data.subarray(0, 3)]);
+        }).observe(picture),
+      );
+    });
+    assert.notDeepEqual(cornerColor, [0, 0, 0]);
+  });
+
   void test("an edge in depth is not bridged", async () => {
     await showStudio("?view=3,1,1,0,1,0");
     const depths = Array.from({ length: 32 }, (_, column) => (column < 16 ? 1.5 : 2.5));

@@ -216,6 +216,31 @@ void test("three studios record takes, which merge, play and export", async (con
     assert.deepEqual(errors, []);
   });
 
+  await context.test("a take is complete if a director's page closes, opens and closes again", async (pageContext) => {
+    const browser = await launchBrowser();
+    pageContext.after(() => browser.close());
+    const name = getTakeName(await space.runTakeCommand("home", "start"));
+    const listOptions = space.listOptions("home", "take").slice(0, 2);
+    listOptions.push("--credential=space/credentials/home/viewer-recorder.pem");
+    const waitForTrack = (isListed: boolean) =>
+      waitUntil(`page-view is ${isListed ? "listed" : "unlisted"}`, async () => {
+        const { exitCode, output } = await space.runCommand("tracks", ...listOptions);
+        return exitCode === 0 && output.includes("home/page-view") === isListed;
+      });
+    for (let count = 0; count < 2; ++count) {
+      const page = await openPage(browser);
+      await page.goto(`${url}/?streams=1&panels=details`);
+      await page.getByRole("button", { name: "Point" }).click();
+      await waitForTrack(true);
+      await page.close();
+      await waitForTrack(false);
+    }
+    await space.runTakeCommand("home", "stop");
+    const merge = await space.runCommand("take", "merge", `takes/on-air/${name}`, "--output=director.mcap");
+    assert.equal(merge.exitCode, 0, merge.output);
+    assert.ok(readMessages(getPath("director.mcap")).has("home/page-view"));
+  });
+
   await context.test(
     "the viewer page's button starts a take, and stops it after its gateway has crashed",
     async (pageContext) => {

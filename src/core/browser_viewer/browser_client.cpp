@@ -24,8 +24,11 @@ void BrowserClient::record_suspension(TimePoint now) {
 
 TimePoint BrowserClient::advance(TimePoint now) {
   const ViewerCore* core = viewer_.get_core();
+  GatewayAvailability availability = GatewayAvailability::kNone;
+  if (core != nullptr && core->is_handshake_deferred()) availability = GatewayAvailability::kDeferring;
+  if (core != nullptr && core->get_active_gateway() != PeerId::kNone) availability = GatewayAvailability::kActive;
   // The dialer is first, so that an edge that it activates is sent the view in this call.
-  const TimePoint dial_time = dialer_.advance(now, core != nullptr && core->get_active_gateway() != PeerId::kNone);
+  const TimePoint dial_time = dialer_.advance(now, availability);
   return std::min(dial_time, viewer_.advance(now));
 }
 

@@ -125,6 +125,7 @@ BrowserViewer::Error BrowserViewer::accept_server(TimePoint now, PeerId socket) 
     config_.site = make_site_id(hello.site_name);
     config_.site_name = hello.site_name;
     config_.wakeup_margin = kWakeupMargin;
+    config_.has_early_capture_times = true;  // StreamHeader::clock_offset is a lower bound.
     core_ = std::make_unique<ViewerCore>(config_, std::move(ranker_), static_cast<GatewayChannel&>(*this));
     core_->request_layout();
     subscriber_ = std::make_unique<DataSubscriber>(config_.site, static_cast<GatewayChannel&>(*this));

@@ -16,6 +16,8 @@ constexpr Duration kTimeoutStagger = 1s;
 constexpr Duration kSharedHostTimeout = 1500ms;
 constexpr Duration kMinRetryDelay = 200ms;
 constexpr Duration kMaxRetryDelay = 2s;
+// Of the retries at a gateway that lacks CPU time. A refusal costs it as much as serving a viewer for over a second.
+constexpr double kDeferredRetryShare = 0.125;
 // When a page resumes from a stall, its timers run before the messages that have waited.
 constexpr Duration kMaxTimerDelay = 50ms;
 // Several times as long as a takeover.
@@ -178,13 +180,13 @@ void ServerDialer::close_connection(TimePoint now, PeerId socket) {
   opener_.close_socket(now, socket);
 }
 
-TimePoint ServerDialer::advance(TimePoint now, bool has_active_gateway) {
+TimePoint ServerDialer::advance(TimePoint now, GatewayAvailability availability) {
   if (now > due_time_ + kMaxTimerDelay) {
     // Silence counts only while this page runs. Its timers may always be late, so that time is not forgiven whole.
     for (Connection& connection : connections_) connection.timeout_time += now - due_time_ - kMaxTimerDelay;
   }
   const TimePoint expiry_time = expire_connections(now);
-  const TimePoint dial_time = has_edges_ ? dial_edges(now) : dial_gateways(now, has_active_gateway);
+  const TimePoint dial_time = has_edges_ ? dial_edges(now) : dial_gateways(now, availability);
   // A connection that has just been dialed times out no sooner than this.
   return due_time_ = std::min({expiry_time, dial_time, now + kEdgeSilenceTimeout});
 }
@@ -204,8 +206,8 @@ TimePoint ServerDialer::expire_connections(TimePoint now) {
   return next_time;
 }
 
-TimePoint ServerDialer::dial_gateways(TimePoint now, bool has_active_gateway) {
-  if (has_active_gateway) active_time_ = now;
+TimePoint ServerDialer::dial_gateways(TimePoint now, GatewayAvailability availability) {
+  if (availability == GatewayAvailability::kActive) active_time_ = now;
   // An application that names several URLs has named the gateways themselves.
   const bool has_one_unlisted_url = std::ranges::count(servers_, false, &Server::is_listed) == 1;
   TimePoint next_time = kNever;
@@ -215,6 +217,9 @@ TimePoint ServerDialer::dial_gateways(TimePoint now, bool has_active_gateway) {
                                          now > active_time_ + kMaxStandbyTime &&
                                          std::ranges::find(connections_, server, &Connection::server)->is_accepted();
     if (count > 0 && !may_hide_active_gateway) continue;
+    if (now >= servers_[server].retry_time && availability == GatewayAvailability::kDeferring &&
+        servers_[server].retry_delay == kMaxRetryDelay && random_.draw_uniform() > kDeferredRetryShare)
+      delay_retry(now, servers_[server]);
     if (now >= servers_[server].retry_time) {
       dial_server(now, server);
     } else {

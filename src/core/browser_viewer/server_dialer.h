@@ -43,6 +43,12 @@ struct DialedServer {
   uint16_t server_index = 0;      // From that connection's hello.
 };
 
+enum class GatewayAvailability : uint8_t {
+  kNone,
+  kDeferring,  // A standby states that the active gateway has no CPU time for new sessions.
+  kActive,     // The active gateway is connected.
+};
+
 class ServerDialer {
  public:
   // Further URLs are ignored.
@@ -66,7 +72,7 @@ class ServerDialer {
   void record_suspension(TimePoint now);
 
   // Returns the time of the next call.
-  TimePoint advance(TimePoint now, bool has_active_gateway);
+  TimePoint advance(TimePoint now, GatewayAvailability availability);
 
   // One entry for each accepted connection, and one for each URL without any.
   [[nodiscard]] std::vector<DialedServer> list_servers() const;
@@ -103,7 +109,7 @@ class ServerDialer {
   void close_connection(TimePoint now, PeerId socket);
   void delay_retry(TimePoint now, Server& server);
   TimePoint expire_connections(TimePoint now);
-  TimePoint dial_gateways(TimePoint now, bool has_active_gateway);
+  TimePoint dial_gateways(TimePoint now, GatewayAvailability availability);
   TimePoint dial_edges(TimePoint now);
   TimePoint replace_edge(TimePoint now);
   // Moves to the trial that has had its hello, keeps it as the standby or closes it.

@@ -284,7 +284,7 @@ void CapacityArbiter::record_responsive_traffic(TimePoint now) {
 }
 
 void CapacityArbiter::start_competition(TimePoint now) {
-  uncontested_rate_ = get_peak_rate(now);
+  unshared_rate_ = get_peak_rate(now);
   if (now - competing_queue_time_ > kCompetitionTimeout) competition_start_time_ = now;
   model_.competition = Competition::kResponsive;
   model_.competing_flow_count.reset();
@@ -293,11 +293,11 @@ void CapacityArbiter::start_competition(TimePoint now) {
   claim_rate(now, get_committed_rate() * kRateStepRatio);
 }
 
-// Raises the rate to `rate`, but keeps it kRateStepRatio below uncontested_rate_, so that responsive traffic is not
+// Raises the rate to `rate`, but keeps it kRateStepRatio below unshared_rate_, so that responsive traffic is not
 // starved.
 void CapacityArbiter::claim_rate(TimePoint now, BitRate rate) {
   change_time_ = now;
-  set_rate(std::min(rate, uncontested_rate_ / kRateStepRatio));
+  set_rate(std::min(rate, unshared_rate_ / kRateStepRatio));
 }
 
 void CapacityArbiter::suspend_competition(TimePoint now) {
@@ -319,11 +319,11 @@ void CapacityArbiter::record_excess_delay(TimePoint now, Duration excess_delay) 
     if (now - change_time_ >= kReactionTime) claim_rate(now, model_.rate * kRateStepRatio);
   } else if (now - competing_queue_time_ > 2 * kTrialTime) {
     model_.competition = Competition::kNone;
-    set_rate(uncontested_rate_);
+    set_rate(unshared_rate_);
     discard_evidence(now);
   } else if (now - competing_queue_time_ > kReactionTime) {  // The transfer has ended, or has just backed off.
     competing_delay_ = 0us;
-    claim_rate(now, uncontested_rate_);
+    claim_rate(now, unshared_rate_);
   }
 }
 

@@ -158,7 +158,7 @@ class CapacityArbiter {
   std::optional<std::pair<BottleneckModel, DropLease>> state_before_drop_trial_;
   TimePoint drop_time_ = kDistantPast;
 
-  BitRate uncontested_rate_;  // The rate before responsive traffic began.
+  BitRate unshared_rate_;  // The rate before responsive traffic began.
   TimePoint competition_start_time_;
   TimePoint competing_queue_time_ = kDistantPast;  // When the queue of responsive traffic was last seen.
   Duration competing_delay_{};

@@ -302,7 +302,7 @@ bool CapacityController::read_feedback(TimePoint now, PathId path_id, ByteSpan b
                                        now - feedback->send_time);
   }
   const std::optional<Duration> excess_delay =
-      apply_feedback(now, *feedback, path, self.send_delays_, find_contested_arbiter(self.uplink_, path) != nullptr);
+      apply_feedback(now, *feedback, path, self.send_delays_, find_shared_arbiter(self.uplink_, path) != nullptr);
   path.clock.update_readiness();
   if (!excess_delay) return true;
   if (feedback->credit_size > 0)
@@ -405,8 +405,7 @@ BitRate CapacityController::get_admissible_capacity(TimePoint now, std::optional
 
 double CapacityController::get_utilization(TimePoint now, PathId path_id) const {
   Path& path = implementation_->get_path(path_id);
-  if (path.probes.is_peer_downlink_full() || find_contested_arbiter(implementation_->uplink_, path) != nullptr)
-    return 1;
+  if (path.probes.is_peer_downlink_full() || find_shared_arbiter(implementation_->uplink_, path) != nullptr) return 1;
   return std::max(implementation_->prober_.get_uplink_utilization(),
                   path.log.get_mean_rate(now) / path.link.arbiter.get_rate());
 }

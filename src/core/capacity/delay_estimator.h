@@ -27,7 +27,11 @@ class DelayEstimator {
   [[nodiscard]] Duration get_round_trip_time() const { return round_trip_time_; }
 
  private:
+  void record_inbound_transit_time(TimePoint now, Duration transit_time);
+
   WindowedMinimum inbound_minimum_{WindowedMinimum::kShortBucket};
+  Duration last_inbound_transit_time_{};
+  TimePoint usual_inbound_time_ = kDistantPast;  // Of the last inbound packet that was near inbound_minimum_.
   BaseTransitTime transit_times_{WindowedMinimum::kShortBucket};
   // Of packets that met almost no virtual backlog, less that backlog.
   WindowedMinimum unqueued_minimum_{WindowedMinimum::kLongBucket};

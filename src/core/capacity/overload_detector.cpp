@@ -294,7 +294,7 @@ void OverloadDetector::finish_refill_test(TimePoint now, Path& path, Uplink& upl
 void OverloadDetector::examine_path(TimePoint now, Path& path, Uplink& uplink, Duration excess_delay) {
   const bool is_local = path.kind == PathKind::kLocal;
   if (is_local && !refill_test_) drain_last_hop(now, path.link, excess_delay);
-  if (CapacityArbiter* arbiter = find_contested_arbiter(uplink, path)) {
+  if (CapacityArbiter* arbiter = find_shared_arbiter(uplink, path)) {
     if (!is_loss_persistent(path)) return;
     arbiter->record_persistent_loss(now);
   }

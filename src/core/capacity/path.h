@@ -60,7 +60,7 @@ inline TimePoint get_evidence_time(const Uplink& uplink, const Path& path) {
 }
 
 // The arbiter of the bottleneck of `path` that has responsive traffic, or null.
-inline CapacityArbiter* find_contested_arbiter(Uplink& uplink, Path& path) {
+inline CapacityArbiter* find_shared_arbiter(Uplink& uplink, Path& path) {
   if (path.kind == PathKind::kRemote && uplink.arbiter.has_responsive_traffic()) return &uplink.arbiter;
   return path.link.arbiter.has_responsive_traffic() ? &path.link.arbiter : nullptr;
 }

@@ -157,8 +157,8 @@ void Prober::start_next_probe(TimePoint now, Uplink& uplink, std::span<Path* con
     earliest_time = time;
     path_ = path;
   };
-  const bool is_contested = uplink.arbiter.has_responsive_traffic();
-  const bool has_budget = budget_ > 0us && !is_contested && !uplink.drainer.has_drained_recently(now);
+  const bool is_shared = uplink.arbiter.has_responsive_traffic();
+  const bool has_budget = budget_ > 0us && !is_shared && !uplink.drainer.has_drained_recently(now);
   for (Path* path : local_paths) {
     if (budget_ > 0us || !path->pacer.uses_uplink())
       consider_path(path, get_link_probe_time(now, uplink, *path, is_uplink_busy, {}));
@@ -171,7 +171,7 @@ void Prober::start_next_probe(TimePoint now, Uplink& uplink, std::span<Path* con
       (uplink.arbiter.needs_probe() && (is_uplink_busy || !is_ample(uplink, uplink.arbiter.get_rate()))) ||
       now - std::max(uplink_probe_time_, uplink.arbiter.get_confirmed_time()) >
           get_uplink_probe_interval(now, uplink.arbiter);
-  if (Path* widest = is_uplink_due && !is_contested ? select_uplink_probe_path(uplink) : nullptr;
+  if (Path* widest = is_uplink_due && !is_shared ? select_uplink_probe_path(uplink) : nullptr;
       widest != nullptr && now >= get_result_time(*widest) && now >= uplink.arbiter.get_evidence_time()) {
     path_ = widest;
     uplink_probe_time_ = now;

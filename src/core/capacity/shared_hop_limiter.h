@@ -3,7 +3,7 @@
 // The estimator of one path cannot explain the losses that another path's bursts cause. So the trains of all lossy
 // paths are merged, and fitted as the traffic of one bottleneck. If they fit, each of those paths is limited to an
 // equal share of its rate. Only frames can test a larger share, so the limits rise again after a pause, until loss
-// returns or they exceed the paths' own estimates. See journal/bug-shared-last-hop-never-refused.md.
+// returns or they exceed the paths' own estimates. See journal/bugs/bug-shared-last-hop-never-refused.md.
 //
 // Behind a long queue, each path measures its own share, but the other paths look like responsive traffic to it.
 // Competing with them would keep the queue full, so that is suspended once the queue exceeds the deadline.

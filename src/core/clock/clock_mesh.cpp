@@ -108,13 +108,13 @@ std::optional<ReferenceDelays> ClockMesh::find_earlier_delays(const ClockSession
   return entry == known_references_.end() || has_compared ? std::nullopt : std::optional(entry->second.delays);
 }
 
-std::optional<TimeInterval> ClockMesh::recall_reference_shift(const TimeReference& own_reference) const {
+std::optional<TimeInterval> ClockMesh::restore_reference_shift(const TimeReference& own_reference) const {
   if (has_compared_reference_) return std::nullopt;
   std::optional<TimeInterval> result;
   std::set<SiteId> agreeing_sites;
   std::set<SiteId> disagreeing_sites;
   for (const ClockSession& session : std::views::values(sessions_)) {
-    const std::optional<TimeInterval> shift = session.recall_reference_shift(own_reference);
+    const std::optional<TimeInterval> shift = session.restore_reference_shift(own_reference);
     if (!shift || session.is_sibling()) continue;
     const bool is_agreeing = shift->overlaps(TimeInterval::from_middle(0us, own_reference.error));
     (is_agreeing ? agreeing_sites : disagreeing_sites).insert(session.get_site());
@@ -143,7 +143,7 @@ ReferenceAssessment ClockMesh::assess_reference(const TimeReference& own_referen
   const auto plausible_count = std::ranges::count(std::views::values(is_plausible_by_site), true);
   // With this site's own vote, half of the others are a majority.
   if (plausible_count > 0 && 2 * plausible_count >= std::ssize(is_plausible_by_site)) {
-    assessment.verdict = ReferenceVerdict::kCorroborated;
+    assessment.verdict = ReferenceVerdict::kConfirmed;
   } else if (assessment.conflict_count >= least_peer_conflict_count) {
     assessment.verdict = ReferenceVerdict::kRefuted;
   }

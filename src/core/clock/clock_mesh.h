@@ -37,7 +37,7 @@ class ClockMesh {
   [[nodiscard]] StepEvidence assess_step(const TimeReference& later, Duration step_size) const;
   // What to add to own_reference, if more sites remember another reference of this site than remember this one.
   // Empty after the first established session with a verifying reference at both ends.
-  [[nodiscard]] std::optional<TimeInterval> recall_reference_shift(const TimeReference& own_reference) const;
+  [[nodiscard]] std::optional<TimeInterval> restore_reference_shift(const TimeReference& own_reference) const;
   // As in ClockReport.
   [[nodiscard]] std::optional<ReferenceDelays> find_earlier_delays(const ClockSession& receiver) const;
   [[nodiscard]] const ClockSession& get_session(PeerId peer) const { return sessions_.at(peer); }

@@ -95,7 +95,7 @@ std::optional<ReferenceDelays> ClockSession::measure_reference_delays(const Time
       .error = references->get_error()};
 }
 
-std::optional<TimeInterval> ClockSession::recall_reference_shift(const TimeReference& own_reference) const {
+std::optional<TimeInterval> ClockSession::restore_reference_shift(const TimeReference& own_reference) const {
   if (!report_.earlier_delays) return std::nullopt;
   const std::optional<ReferenceDelays> current = measure_reference_delays(own_reference);
   if (!current) return std::nullopt;

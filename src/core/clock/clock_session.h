@@ -41,7 +41,7 @@ class ClockSession {
   // Empty unless both references are trusted, and the packets do not contradict them.
   [[nodiscard]] std::optional<ReferenceDelays> measure_reference_delays(const TimeReference& own_reference) const;
   // What to add to own_reference to restore the peer's ClockReport::earlier_delays. Empty if the round trip differs.
-  [[nodiscard]] std::optional<TimeInterval> recall_reference_shift(const TimeReference& own_reference) const;
+  [[nodiscard]] std::optional<TimeInterval> restore_reference_shift(const TimeReference& own_reference) const;
   // What the references and the packets together prove.
   [[nodiscard]] TimeInterval prove_offset(const TimeReference& own_reference) const;
   // What the packets alone prove, also of times that were stamped just before a clock step.

@@ -18,19 +18,9 @@ class DelayWindow {
     for (double& delay_us : delays_us_) delay_us += shift_us;
   }
 
-  // The least of the last few delays. Infinite without any.
-  [[nodiscard]] double get_latest_minimum_us() const {
-    double minimum_us = std::numeric_limits<double>::infinity();
-    for (size_t age = 0; age < std::min(total_count_, kRepetitionCount + 1); ++age) {
-      minimum_us = std::min(minimum_us, delays_us_[(total_count_ - 1 - age) % delays_us_.size()]);
-    }
-    return minimum_us;
-  }
-
-  // The least of all delays. Infinite until the window is full.
-  [[nodiscard]] double get_minimum_us() const {
-    return total_count_ < delays_us_.size() ? std::numeric_limits<double>::infinity() : std::ranges::min(delays_us_);
-  }
+  // The least of the last few delays, and of all in the window. Infinite without any.
+  [[nodiscard]] double get_latest_minimum_us() const { return get_minimum_us(kRepetitionCount + 1); }
+  [[nodiscard]] double get_minimum_us() const { return get_minimum_us(delays_us_.size()); }
 
   // By how much `base_us` may exceed the delay without queues and stalls. Infinite with fewer than two delays.
   [[nodiscard]] double compute_uncertainty_us(double base_us) const {
@@ -47,6 +37,14 @@ class DelayWindow {
   }
 
  private:
+  [[nodiscard]] double get_minimum_us(size_t delay_count) const {
+    double minimum_us = std::numeric_limits<double>::infinity();
+    for (size_t age = 0; age < std::min(total_count_, delay_count); ++age) {
+      minimum_us = std::min(minimum_us, delays_us_[(total_count_ - 1 - age) % delays_us_.size()]);
+    }
+    return minimum_us;
+  }
+
   static constexpr size_t kRepetitionCount = 3;  // Delays that must repeat the least one.
   // Stalls scatter delays so widely that they seldom agree this closely by chance. A larger spread counts
   // quadratically.

@@ -75,7 +75,7 @@ void OffsetEstimator::record_exchange(TimePoint now, const Exchange& exchange) {
 
 Duration OffsetEstimator::apply_step(TimePoint now, const Delays& delays) {
   VIEWCAST_ASSERT(has_confirmed_bases() && std::isfinite(delays.get_round_trip_us()));
-  const double step_us = delays.get_asymmetry_us() - get_standing_delays().get_asymmetry_us();
+  const double step_us = delays.get_asymmetry_us() - match_standing_delays(delays).get_asymmetry_us();
   offset_us_ = predict_offset_us(now) + step_us;
   update_time_ = recent_time_ = now;
   recent_ = delays.get_sum(-step_us, step_us);
@@ -137,18 +137,32 @@ double OffsetEstimator::compute_sudden_decrease_us(TimePoint now, const Delays& 
 std::weak_ordering OffsetEstimator::compare_round_trip(double round_trip_us, double step_us) const {
   const double tolerance_us = std::min(kNoiseUs + (step_us / 25), kMinStepUs);
   const double uncertainty_us = std::min(base_uncertainty_.get_maximum_us(), step_us / 4);
-  if (round_trip_us < get_standing_delays().get_round_trip_us() - tolerance_us - uncertainty_us)
+  if (round_trip_us < get_repeated_standing_delays().get_round_trip_us() - tolerance_us - uncertainty_us)
     return std::weak_ordering::less;
   const double max_round_trip_us = std::max(base_.get_round_trip_us(), last_epoch_.get_round_trip_us()) + tolerance_us;
   return round_trip_us > max_round_trip_us ? std::weak_ordering::greater : std::weak_ordering::equivalent;
 }
 
-OffsetEstimator::Delays OffsetEstimator::get_standing_delays() const {
-  const auto select_delay = [](double base_us, double last_us) {
-    return last_us > base_us + kMaxPacedQueueUs ? last_us : base_us;
+OffsetEstimator::Delays OffsetEstimator::get_standing_delays(const Delays& least) const {
+  const auto select_delay = [](double base_us, double least_us) {
+    return least_us > base_us + kMaxPacedQueueUs ? least_us : base_us;
   };
-  return {.outbound_us = select_delay(base_.outbound_us, last_epoch_.outbound_us),
-          .inbound_us = select_delay(base_.inbound_us, last_epoch_.inbound_us)};
+  return {.outbound_us = select_delay(base_.outbound_us, least.outbound_us),
+          .inbound_us = select_delay(base_.inbound_us, least.inbound_us)};
+}
+
+OffsetEstimator::Delays OffsetEstimator::get_repeated_standing_delays() const {
+  Delays least{.outbound_us = outbound_window_.get_minimum_us(), .inbound_us = inbound_window_.get_minimum_us()};
+  least.take_minimum(last_epoch_);
+  return get_standing_delays(least);
+}
+
+OffsetEstimator::Delays OffsetEstimator::match_standing_delays(const Delays& delays) const {
+  const Delays last = get_standing_delays(last_epoch_);
+  const Delays repeated = get_repeated_standing_delays();
+  return std::ranges::min(
+      {last, repeated, Delays{last.outbound_us, repeated.inbound_us}, Delays{repeated.outbound_us, last.inbound_us}},
+      {}, [&](const Delays& standing) { return std::abs(standing.get_round_trip_us() - delays.get_round_trip_us()); });
 }
 
 OffsetEstimator::Delays OffsetEstimator::get_recent_delays(TimePoint now) const {

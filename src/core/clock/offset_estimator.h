@@ -92,8 +92,12 @@ class OffsetEstimator {
   [[nodiscard]] std::weak_ordering compare_round_trip(double round_trip_us, double step_us) const;
 
  private:
-  // The bases, or the last epoch's delays where a longer route or more than a paced queue has raised them.
-  [[nodiscard]] Delays get_standing_delays() const;
+  // The bases, or the delays of `least` where a longer route or more than a paced queue has raised them.
+  [[nodiscard]] Delays get_standing_delays(const Delays& least) const;
+  // Those that several packets have shown. An idle session's epoch has one packet, which a stall may have delayed.
+  [[nodiscard]] Delays get_repeated_standing_delays() const;
+  // Per direction, the repeated standing delay or the last epoch's, whichever fits the round trip of `delays` better.
+  [[nodiscard]] Delays match_standing_delays(const Delays& delays) const;
   [[nodiscard]] bool is_path_fastest() const { return get_round_trip_increase_us() < 2 * kNoiseUs; }
   [[nodiscard]] Delays get_recent_delays(TimePoint now) const;
   [[nodiscard]] Delays compute_base_uncertainty() const;

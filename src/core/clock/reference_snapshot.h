@@ -68,7 +68,7 @@ struct ReferenceSnapshot {
   // Since when every step of the source has been noticed. Empty during the first readings.
   std::optional<TimePoint> tracking_start_time;
   std::optional<ReferenceStep> step;
-  std::optional<TimePoint> distrust_end_time;
+  std::optional<TimePoint> invalid_end_time;
 
   [[nodiscard]] bool is_valid() const {
     return source.is_valid() && is_valid_clock_value(reading_time.time_since_epoch()) && (!step || step->is_valid());
@@ -82,14 +82,14 @@ struct ReferenceSnapshot {
     shift_model(source);
     reading_time += clock_offset;
     if (tracking_start_time) *tracking_start_time += clock_offset;
-    if (distrust_end_time) *distrust_end_time += clock_offset;
+    if (invalid_end_time) *invalid_end_time += clock_offset;
     if (!step) return;
     step->time += clock_offset;
     shift_model(step->earlier);
   }
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.source, self.reading_time, self.tracking_start_time, self.step, self.distrust_end_time);
+    return std::tie(self.source, self.reading_time, self.tracking_start_time, self.step, self.invalid_end_time);
   }
 };
 

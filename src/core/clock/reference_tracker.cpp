@@ -195,7 +195,7 @@ bool ReferenceTracker::detect_step(const ReferenceModel& next, bool is_same_sour
     const bool is_retained = step->may_be_pause && !both.is_consistent_with(next);
     step->size = is_retained ? next.offset - both.offset : step->size + jump;
     if (is_retained) std::tie(step->earlier, step->initial_error) = std::pair(both, both.error);
-  } else if (state_->tracking_start_time && !state_->distrust_end_time) {
+  } else if (state_->tracking_start_time && !state_->invalid_end_time) {
     step = make_step(*state_, jump);
   }
   exclusion_time_ = kNever;
@@ -254,17 +254,17 @@ void ReferenceTracker::suspect_pause(TimePoint now, const PauseEvidence& evidenc
   for (const ClockStep& step : evidence.remote_steps) suspected_pause_ = std::max(suspected_pause_, step.size);
 }
 
-void ReferenceTracker::record_recalled_shift(TimePoint now, const TimeInterval& shift) {
+void ReferenceTracker::record_restored_shift(TimePoint now, const TimeInterval& shift) {
   if (!state_) return;
   const ReferenceModel source = state_->source.extrapolate_to(now);
-  ReferenceModel recalled = source;
-  recalled.offset = get_reference(now).offset + shift.get_middle();
-  recalled.error = shift.get_error();
-  if (state_->step) recalled = cover_both(recalled, extrapolate_earlier(*state_, now));
+  ReferenceModel restored = source;
+  restored.offset = get_reference(now).offset + shift.get_middle();
+  restored.error = shift.get_error();
+  if (state_->step) restored = cover_both(restored, extrapolate_earlier(*state_, now));
   const ReferenceStep step{.time = state_->reading_time,
-                           .earlier = recalled,
-                           .initial_error = recalled.error,
-                           .size = source.offset - recalled.offset,
+                           .earlier = restored,
+                           .initial_error = restored.error,
+                           .size = source.offset - restored.offset,
                            .may_be_pause = true};
   if (step.is_valid()) state_->step = step;
 }
@@ -338,8 +338,8 @@ void ReferenceTracker::judge_step(TimePoint now, const Judge& judge_reference, c
       evidence.is_shared || (later_verdict != ReferenceVerdict::kRefuted &&
                              judge_model(cover_alternatives(now, false)) == ReferenceVerdict::kRefuted);
   exclusion_time_ = is_earlier_excluded ? std::min(exclusion_time_, now) : kNever;
-  // On an asymmetric route, packets corroborate a wrong step, so that alone excludes nothing.
-  is_later_supported_ = is_earlier_excluded || later_verdict == ReferenceVerdict::kCorroborated || step.may_be_pause ||
+  // On an asymmetric route, packets confirm a wrong step, so that alone excludes nothing.
+  is_later_supported_ = is_earlier_excluded || later_verdict == ReferenceVerdict::kConfirmed || step.may_be_pause ||
                         is_expired(step.time, now) ||
                         (evidence.is_alone && std::chrono::abs(step.size) < kMaxClockError);
   const bool is_confirmed =
@@ -358,13 +358,13 @@ void ReferenceTracker::update_trust(TimePoint now, const Judge& judge_reference,
   std::erase_if(sibling_conflicts_, [now](const auto& entry) { return is_expired(entry.second.time, now); });
   for (SiblingConflict& conflict : std::views::values(sibling_conflicts_)) {
     const TimeReference reference = make_sibling_model(now, conflict).make_reference(ReferenceState::kTracking);
-    conflict.is_corroborated = judge_reference(reference) == ReferenceVerdict::kCorroborated;
+    conflict.is_confirmed = judge_reference(reference) == ReferenceVerdict::kConfirmed;
   }
   const ReferenceVerdict verdict =
       judge_reference(cover_pause(cover_alternatives(now, state_->step.has_value()), suspected_pause_)
                           .make_reference(ReferenceState::kTracking));
-  if (verdict == ReferenceVerdict::kRefuted) state_->distrust_end_time = now + kDistrustTime;
-  if (verdict == ReferenceVerdict::kCorroborated || now >= state_->distrust_end_time) state_->distrust_end_time.reset();
+  if (verdict == ReferenceVerdict::kRefuted) state_->invalid_end_time = now + kInvalidationTime;
+  if (verdict == ReferenceVerdict::kConfirmed || now >= state_->invalid_end_time) state_->invalid_end_time.reset();
 }
 
 ReferenceModel ReferenceTracker::make_sibling_model(TimePoint now, const SiblingConflict& conflict) const {
@@ -384,14 +384,14 @@ ReferenceModel ReferenceTracker::cover_alternatives(TimePoint now, bool has_larg
   };
   add_alternative(source, is_later_supported_);
   for (const SiblingConflict& conflict : std::views::values(sibling_conflicts_))
-    add_alternative(make_sibling_model(now, conflict), conflict.is_corroborated);
+    add_alternative(make_sibling_model(now, conflict), conflict.is_confirmed);
   return result;
 }
 
 TimeReference ReferenceTracker::get_reference(TimePoint now) const {
   if (!state_ || is_expired(state_->reading_time, now)) return {};
   const ReferenceModel model = cover_pause(cover_alternatives(now, true), suspected_pause_);
-  if (state_->distrust_end_time || model.error > kMaxClockError * 3 / 4)
+  if (state_->invalid_end_time || model.error > kMaxClockError * 3 / 4)
     return state_->source.extrapolate_to(now).make_reference(ReferenceState::kContradicted);
   const bool is_stepped = state_->step || model.error > state_->source.extrapolate_to(now).error + 1us;
   if (is_stepped) return model.make_reference(ReferenceState::kStepped);

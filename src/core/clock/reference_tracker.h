@@ -21,7 +21,7 @@
 namespace viewcast {
 
 // What packets and the other sites' references say about a reference.
-enum class ReferenceVerdict : uint8_t { kUndecided, kCorroborated, kRefuted };
+enum class ReferenceVerdict : uint8_t { kUndecided, kConfirmed, kRefuted };
 
 // What the other gateways say about a step of the own source.
 struct StepEvidence {
@@ -52,7 +52,7 @@ class ReferenceTracker {
   // A time daemon corrects a wrong step well within this time.
   static constexpr Duration kMaxHoldoverTime = 10min;
   // Outlasts the restart of the gateway whose packets refuted the reference.
-  static constexpr Duration kDistrustTime = 10s;
+  static constexpr Duration kInvalidationTime = 10s;
   // For how long evidence must exclude the time before a step. Every gateway answers a report within it.
   static constexpr Duration kStepConfirmationTime = 1500ms;
 
@@ -65,11 +65,11 @@ class ReferenceTracker {
   // `evidence` includes unconfirmed steps. Until the next call, the error covers the pause that they suggest.
   void suspect_pause(TimePoint now, const PauseEvidence& evidence);
   // Other sites remember this site's reference time as get_reference(now) plus `shift`. The error then covers both.
-  void record_recalled_shift(TimePoint now, const TimeInterval& shift);
+  void record_restored_shift(TimePoint now, const TimeInterval& shift);
   // `sibling` is trusted, and on the own clock. Takes over a source that is much finer than the own one. With
   // is_first_report, also takes over a step that this gateway has missed.
   void record_sibling(uint16_t gateway_index, const ReferenceSnapshot& sibling, bool is_first_report);
-  void distrust_sibling(uint16_t gateway_index) { sibling_conflicts_.erase(gateway_index); }
+  void invalidate_sibling(uint16_t gateway_index) { sibling_conflicts_.erase(gateway_index); }
   void update_trust(TimePoint now, const Judge& judge_reference, const StepEvidence& evidence = {});
 
   // Its error holds at `now`.
@@ -86,7 +86,7 @@ class ReferenceTracker {
     TimePoint time;
     Duration distance{};  // The sibling's time less the own source's.
     Duration error{};
-    bool is_corroborated = false;
+    bool is_confirmed = false;
   };
 
   void inherit_source(const ReferenceSnapshot& sibling);

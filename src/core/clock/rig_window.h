@@ -3,7 +3,7 @@
 // Each site's record of its rigs is flooded, and expires unless the site renews it. Each of the first few sites with
 // rigs that finds a better window proposes the next version, to take effect kMoveLeadTime later. Concurrent proposals
 // are ordered by their proposers, so all gateways hold the same one after two floods, and make the move on the same
-// tick. A gateway that hears of it too late selects other exposures meanwhile, which viewers detect from the capture
+// tick. A gateway that learns of it too late selects other exposures meanwhile, which viewers detect from the capture
 // times.
 //
 // Times are relative to points of the grid, which all gateways share. A translated time only has to identify its point,

@@ -118,8 +118,12 @@ TimePoint DataHop::schedule_first_copy(TimePoint now, const Packet& packet) {
   return send_time;
 }
 
-TimePoint DataHop::schedule_redundant_copy(TimePoint now, const Packet& packet) {
-  if (window_.get_backlog(now) > kWindowDuration + get_rate_limit().get_transfer_time(kWindowBurstSize)) {
+TimePoint DataHop::schedule_redundant_copy(TimePoint now, const Packet& packet, size_t preceding_copy_count) {
+  // A short queue drops the last fragments of a message, so their earlier copies precede this copy in the window.
+  const size_t reserved_size =
+      packet.wire_size * preceding_copy_count * (packet.fragment_count - packet.fragment_index - 1);
+  if (window_.get_backlog(now) + get_transfer_time(get_rate_limit(), reserved_size) >
+      kWindowDuration + get_rate_limit().get_transfer_time(kWindowBurstSize)) {
     if (packet.fragment_count > 1 || reserve_.get_backlog(now) > kWindowDuration) return kNever;
     reserve_.add_cost(now, get_transfer_time(kMinRateLimit * 0.5, packet.wire_size));
   }

@@ -36,7 +36,8 @@ class DataHop {
 
   // These three return the packet's send time, or kNever if it must be dropped.
   TimePoint schedule_first_copy(TimePoint now, const Packet& packet);
-  TimePoint schedule_redundant_copy(TimePoint now, const Packet& packet);
+  // preceding_copy_count copies of `packet` have been scheduled before this one.
+  TimePoint schedule_redundant_copy(TimePoint now, const Packet& packet, size_t preceding_copy_count);
   TimePoint schedule_repair(TimePoint now, size_t wire_size);
 
   [[nodiscard]] BitRate get_first_copy_rate(TimePoint now) const { return first_copy_meter_.get_rate(now); }

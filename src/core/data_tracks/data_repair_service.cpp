@@ -55,7 +55,7 @@ void DataRepairService::receive_request(TimePoint now, PeerId peer, ByteSpan byt
     ++context_.rejections.malformed_message_count;
     return;
   }
-  if (is_viewer && !context_.access->is_permitted(peer, request->track.site)) return;
+  if (is_viewer && !context_.access->is_permitted(peer, request->track)) return;
   // While routes converge, a request can travel in a cycle.
   if (!context_.is_serving() || request->return_path.size() > kMaxDataHopCount + kMaxProxyHopCount ||
       !charge_request(now, peer))

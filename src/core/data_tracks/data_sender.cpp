@@ -9,7 +9,7 @@ namespace viewcast {
 namespace {
 
 constexpr Duration kCopySpacing = 3ms;
-// An active sibling that is heard this long after a packet's arrival here has sent that packet.
+// An active sibling that sends this long after a packet's arrival here has sent that packet.
 constexpr Duration kRetentionTime = 2 * ElectionTimeout::kMaxTimeout;
 constexpr size_t kMaxRetainedPacketCount = 4096;
 // After a takeover, a closed link opens and its site subscribes again within two round trips.
@@ -35,7 +35,7 @@ void DataSender::set_link(TimePoint now, SiteId site, PeerId active_peer, std::s
         now + context_.transport.get_path_status(active_peer).round_trip_time + kPredecessorMargin;
   }
   link.peers = {active_peer, active_peer};
-  // A replaced gateway counts as crashed until it is heard again.
+  // A replaced gateway counts as crashed until it is reachable again.
   TimePoint newest_receive_time = std::max(link.takeover_time, now - kStandbyTimeout);
   for (const PeerId peer : sessions) {
     const TimePoint receive_time = context_.transport.get_last_receive_time(peer);
@@ -43,6 +43,14 @@ void DataSender::set_link(TimePoint now, SiteId site, PeerId active_peer, std::s
     link.peers[1] = peer;
     newest_receive_time = receive_time;
   }
+}
+
+void DataSender::Line::update_limit(TimePoint now, const PathStatus& path, BitRate capacity) {
+  // An excess without a queue or a loss shows only that the estimate is stale.
+  if (std::exchange(lost_packet_count, path.lost_packet_count) < path.lost_packet_count || hop.has_queue())
+    congestion_time = now;
+  const bool is_congested = now < congestion_time + (DataLineLimit::kMinOverloadDuration / 2);
+  limit.update_limit(now, is_congested ? hop.get_first_copy_rate(now) : BitRate(), capacity);
 }
 
 void DataSender::update_rates(TimePoint now) {
@@ -53,17 +61,18 @@ void DataSender::update_rates(TimePoint now) {
     const PathStatus path = context_.transport.get_path_status(link.peers[0]);
     const BitRate capacity = path.seed.capacity;
     link.hop.set_rates(std::min(capacity, uplink_capacity), allocator_.get_site_rate(site));
-    // An excess without a queue or a loss shows only that the estimate is stale.
-    if (std::exchange(link.lost_packet_count, path.lost_packet_count) < path.lost_packet_count || link.hop.has_queue())
-      link.congestion_time = now;
-    const bool is_congested = now < link.congestion_time + (DataLineLimit::kMinOverloadDuration / 2);
-    link.limit.update_limit(now, is_congested ? link.hop.get_first_copy_rate(now) : BitRate(), capacity);
+    link.update_limit(now, path, capacity);
     first_copy_rate += link.hop.get_first_copy_rate(now);
   }
   uplink_limit_.update_limit(now, first_copy_rate, uplink_capacity);
   for (const auto& [viewer, rate] : allocator_.get_viewer_rates()) {
     const BitRate capacity = context_.transport.get_path_status(viewer).seed.capacity;
-    viewer_hops_[viewer].set_rates(std::min(capacity, uplink_capacity), rate);
+    viewer_lines_[viewer].hop.set_rates(std::min(capacity, uplink_capacity), rate);
+  }
+  for (auto& [viewer, line] : viewer_lines_) {
+    const PathStatus path = context_.transport.get_path_status(viewer);
+    // A viewer's tracks may use its whole line, since it has no other route.
+    line.update_limit(now, path, path.seed.capacity * (1 / kDataLineShare));
   }
 }
 
@@ -79,6 +88,11 @@ std::optional<BitRate> DataSender::get_rate_limit(SiteId site) const {
   return link_limit ? std::min(*link_limit, uplink_limit.value_or(*link_limit)) : uplink_limit;
 }
 
+std::optional<BitRate> DataSender::get_viewer_rate_limit(PeerId viewer) const {
+  const auto line = viewer_lines_.find(viewer);
+  return line == viewer_lines_.end() ? std::nullopt : line->second.limit.get_limit();
+}
+
 DataSender::PacketPointer DataSender::make_packet(TimePoint now, DataPacket packet, Topic topic, ByteVector bytes) {
   const size_t wire_size = get_data_wire_size(packet.track.name, packet.payload.size());
   packet.payload = ByteVector();
@@ -91,7 +105,7 @@ bool DataSender::is_expired(TimePoint now, const Packet& packet) const {
 
 DataHop& DataSender::get_hop(PeerId peer) {
   const Peer& entry = context_.peers.at(peer);
-  return entry.kind == PeerKind::kViewer ? viewer_hops_[peer] : links_[entry.site].hop;
+  return entry.kind == PeerKind::kViewer ? viewer_lines_[peer].hop : links_[entry.site].hop;
 }
 
 void DataSender::send_packet(TimePoint now, const DataPacket& packet, ByteVector bytes) {
@@ -126,8 +140,8 @@ TimePoint DataSender::advance(TimePoint now, TimePoint predecessor_time) {
   const Transport& transport = context_.transport;
   for (auto& [site, link] : links_)
     link.hop.record_acknowledgement(now, transport.get_acknowledged_send_time(link.peers[0]));
-  for (auto& [viewer, hop] : viewer_hops_)
-    hop.record_acknowledgement(now, transport.get_acknowledged_send_time(viewer));
+  for (auto& [viewer, line] : viewer_lines_)
+    line.hop.record_acknowledgement(now, transport.get_acknowledged_send_time(viewer));
   if (!context_.is_serving()) standby_time_ = now;
   const bool is_backlog_needed = context_.is_serving() && now < standby_time_ + kResubscriptionTime;
   if (!is_backlog_needed) std::erase_if(backlogs_, [now](const auto& entry) { return now >= entry.second.end_time; });
@@ -155,7 +169,7 @@ void DataSender::send_copy(TimePoint now, const Copy& copy) {
   context_.transport.send_event(now, peer, packet->topic, packet->bytes, /*is_redundant=*/false);
   const Peer& entry = context_.peers.at(peer);
   const bool is_viewer = entry.kind == PeerKind::kViewer;
-  const bool is_measured = is_viewer ? viewer_hops_.contains(peer) : peer == links_[entry.site].peers[0];
+  const bool is_measured = is_viewer ? viewer_lines_.contains(peer) : peer == links_[entry.site].peers[0];
   if (is_measured && get_hop(peer).record_sent_packet(now, packet->wire_size))
     context_.transport.request_acknowledgement(now, peer);
 }
@@ -207,7 +221,7 @@ void DataSender::schedule_hop_copies(TimePoint now, const PacketPointer& packet,
   TimePoint earliest_time = now;
   for (size_t index = 0; index < peers.size(); ++index, earliest_time += kCopySpacing) {
     const TimePoint send_time = index == 0 && !is_backup ? hop.schedule_first_copy(now, hop_packet)
-                                                         : hop.schedule_redundant_copy(now, hop_packet);
+                                                         : hop.schedule_redundant_copy(now, hop_packet, index);
     schedule_copy(now, std::max(send_time, earliest_time), {packet, peers[index]}, update_max_burst(now));
   }
 }

@@ -32,10 +32,12 @@ class DataSender {
   void set_max_route_delay(Duration delay) { max_route_delay_ = delay; }
   // Reads the capacity estimates and the allocator's rates.
   void update_rates(TimePoint now);
-  void remove_peer(PeerId peer) { viewer_hops_.erase(peer); }
+  void remove_peer(PeerId peer) { viewer_lines_.erase(peer); }
   // For all copies: get_reserved_data_rate, or less on an uplink that they have overfilled.
   [[nodiscard]] BitRate get_uplink_share() const;
   [[nodiscard]] std::optional<BitRate> get_rate_limit(SiteId site) const;
+  // For one copy of each track, on a line to an outside viewer that those copies have overfilled.
+  [[nodiscard]] std::optional<BitRate> get_viewer_rate_limit(PeerId viewer) const;
 
   // `bytes` encodes `packet`. A gateway that is not serving keeps it briefly, and sends it if it takes over.
   // Shortly after a takeover, a site whose subscription returns also gets the packets that are still timely.
@@ -46,7 +48,7 @@ class DataSender {
   void send_late_sample(TimePoint now, const DataPacket& packet);
   // Repairs for a peer outside the studio take what the live copies leave of the uplink's share.
   void send_repair(TimePoint now, PeerId peer, const DataRepair& repair);
-  // Returns the time of the next call. An active sibling was last heard at predecessor_time.
+  // Returns the time of the next call. An active sibling sent its last packet at predecessor_time.
   TimePoint advance(TimePoint now, TimePoint predecessor_time);
 
  private:
@@ -62,16 +64,22 @@ class DataSender {
     PacketPointer packet;
     PeerId peer = PeerId::kNone;
   };
-  struct Link {
-    std::array<PeerId, 2> peers{};  // The active gateway, and a standby or else the same again.
-    TimePoint takeover_time = kDistantPast;
-    // A replaced gateway may still serve the subscribers. It gets a further copy until it could have been heard again.
-    PeerId predecessor = PeerId::kNone;
-    TimePoint predecessor_end_time = kDistantPast;
+  // Toward a site or an outside viewer.
+  struct Line {
     DataHop hop;
     DataLineLimit limit;
-    int64_t lost_packet_count = 0;             // Toward the active gateway, at the last update_rates.
+    int64_t lost_packet_count = 0;             // At the last update_limit.
     TimePoint congestion_time = kDistantPast;  // Of the last queue or loss.
+
+    void update_limit(TimePoint now, const PathStatus& path, BitRate capacity);
+  };
+  struct Link : Line {
+    std::array<PeerId, 2> peers{};  // The active gateway, and a standby or else the same again.
+    TimePoint takeover_time = kDistantPast;
+    // A replaced gateway may still serve the subscribers. It gets a further copy until it could have been reached
+    // again.
+    PeerId predecessor = PeerId::kNone;
+    TimePoint predecessor_end_time = kDistantPast;
   };
   // The packets of one track that were scheduled since the takeover or start_backlog.
   struct Backlog {
@@ -100,7 +108,7 @@ class DataSender {
   GatewayContext& context_;
   const DataAllocator& allocator_;
   std::map<SiteId, Link> links_;
-  std::map<PeerId, DataHop> viewer_hops_;
+  std::map<PeerId, Line> viewer_lines_;
   std::deque<PacketPointer> packets_;      // Whose copies are not scheduled yet.
   std::multimap<TimePoint, Copy> copies_;  // By send time. Bounded by bucket_.
   DataLineLimit uplink_limit_;

@@ -81,7 +81,7 @@ bool DataTrackService::receive_state(TimePoint now, PeerId peer, Topic topic, By
     }
     if (!subscribers_.contains(peer)) {
       for (const DataTrackId& track : request->tracks) {
-        if (context_.access->is_permitted(peer, track.site))
+        if (context_.access->is_permitted(peer, track))
           downlink_.record_initial_request(now, track, refused_tracks_[peer].contains(track));
       }
     }
@@ -118,7 +118,7 @@ void DataTrackService::remove_peer(PeerId peer) {
 void DataTrackService::apply_patterns(PeerId peer, const DataTrackId& track) {
   std::set<DataTrackId>& tracks = subscribers_.at(peer);
   if (tracks.size() < kMaxDataTrackCount && matches_data_pattern(patterns_.at(peer), track) &&
-      context_.access->is_permitted(peer, track.site)) {
+      context_.access->is_permitted(peer, track)) {
     tracks.insert(track);
   }
 }
@@ -293,7 +293,7 @@ void DataTrackService::update_tracks(TimePoint now) {
         catalog.unreachable_site_names.push_back(name);
     }
     std::erase_if(catalog.routes, [&](const DataRoute& route) {
-      return !context_.access->is_permitted(peer, make_site_id(route.descriptor.site_name));
+      return !context_.access->is_permitted(peer, route.descriptor.get_id());
     });
     for (DataRoute& route : catalog.routes) {
       const DataTrackId track = route.descriptor.get_id();
@@ -317,14 +317,22 @@ std::vector<DataAllocator::ViewerRequest> DataTrackService::list_outside_request
     // Copies serve only against loss.
     const bool has_loss = context_.transport.get_path_status(peer).loss_ratio > 0;
     const int max_copy_count = has_loss ? kMaxDataCopyCount : kMinDataCopyCount;
+    const auto first_index = std::ssize(requests);
     for (const DataTrackId& track : tracks) {
       const auto selection = router_.get_selections().find(track);
-      if (selection == router_.get_selections().end() || !context_.access->is_permitted(peer, track.site)) continue;
+      if (selection == router_.get_selections().end() || !context_.access->is_permitted(peer, track)) continue;
       requests.push_back({.viewer = peer,
                           .track = track,
                           .wire_rate = selection->second.route.descriptor.get_allocated_rate(),
                           .max_copy_count = max_copy_count,
                           .is_refused_by_sibling = !context_.is_serving() && refused_tracks_.at(peer).contains(track)});
+    }
+    // On a line that is too slow for one copy of each track, the smallest come first.
+    if (std::optional<BitRate> free_rate = sender_.get_viewer_rate_limit(peer)) {
+      auto request = requests.begin() + first_index;
+      std::ranges::stable_sort(request, requests.end(), {}, &DataAllocator::ViewerRequest::wire_rate);
+      for (; request != requests.end() && request->wire_rate <= *free_rate; ++request) *free_rate -= request->wire_rate;
+      requests.erase(request, requests.end());
     }
   }
   std::ranges::stable_partition(requests, [this](const DataAllocator::ViewerRequest& request) {
@@ -377,7 +385,7 @@ std::map<SiteId, DataSubscriptions> DataTrackService::make_subscriptions(TimePoi
   for (const auto& [peer, tracks] : subscribers_) {
     if (!is_client_alive(now, context_, peer)) continue;
     for (const DataTrackId& track : tracks) {
-      if (context_.access->is_permitted(peer, track.site)) requested_tracks.insert(track);
+      if (context_.access->is_permitted(peer, track)) requested_tracks.insert(track);
     }
   }
   std::set<DataTrackId> dual_route_tracks;

@@ -64,6 +64,7 @@ void PageTracks::admit_tracks(TimePoint now, const DataPublishers& publishers, s
       descriptor.epoch = static_cast<uint32_t>(random_.draw_bits());
       track.epoch = Epoch{.descriptor = std::move(descriptor)};
     }
+    track.epoch->descriptor.is_closed = track.session_ids.empty();
     track.epoch->history.remove_expired_packets(now);
     local_tracks.push_back(track.epoch->descriptor);
   }

@@ -12,25 +12,10 @@
 #include "core/base/random.h"
 #include "core/data_tracks/data_publishers.h"
 #include "core/wire/data_history.h"
+#include "core/wire/page_track_kinds.h"
 #include "core/wire/track_rate_limiter.h"
 
 namespace viewcast {
-
-struct PageTrackKind {
-  std::string_view name;
-  std::string_view format;
-  uint32_t bits_per_second = 0;
-  uint32_t messages_per_second = 0;
-  bool is_exclusive = false;  // Messages of two pages must not interleave.
-};
-
-// A page can publish no other name, so it cannot replace a studio's own track.
-inline constexpr std::array kPageTracks{
-    PageTrackKind{"page-voice", "opus", 48'000, 50, /*is_exclusive=*/true},
-    PageTrackKind{"page-view", "json", 24'000, 15, /*is_exclusive=*/true},
-    PageTrackKind{"page-music", "osc", 32'000, 10},
-    PageTrackKind{"page-take", "json", 32'000, 10},
-};
 
 // Without a payload, it only opens the track.
 struct PageRequest {

@@ -7,6 +7,7 @@
 
 #include "core/base/error.h"
 #include "core/edge/data_relay.h"
+#include "core/edge/late_frame_detector.h"
 #include "core/edge/native_viewers.h"
 #include "core/edge/upstream_demand.h"
 #include "core/edge/upstream_mirror.h"
@@ -18,8 +19,8 @@ namespace {
 
 constexpr size_t kMaxChildCount = 8;
 constexpr Duration kSelectionInterval = 10ms;
-// All edges below a failed origin notice it at about the same time. One that has not heard its parent for this long,
-// which exceeds a gateway's heartbeat interval, takes no new child, so they do not try each other in turn.
+// All edges below a failed origin notice it at about the same time. One that has had no packet from its parent for this
+// long, which exceeds a gateway's heartbeat interval, takes no new child, so they do not try each other in turn.
 constexpr Duration kMaxOfferingSilence = 250ms;
 // Native viewers are asked to move only after this time without a parent, since most changes of parent take less.
 constexpr Duration kMaxParentlessTime = 500ms;
@@ -110,6 +111,7 @@ class Edge::Implementation final : TransportListener, FeedSource {
   uint32_t clock_id_;
   Transport transport_;
   ParentSelector parents_;
+  LateFrameDetector late_frames_{config_.deadline};
   UpstreamMirror mirror_;
   UpstreamDemand demand_;
   EdgeFeed feed_;
@@ -155,7 +157,7 @@ TimePoint Edge::Implementation::advance(TimePoint now) {
 
 void Edge::Implementation::update_upstream(TimePoint now) {
   selection_time_ = now + kSelectionInterval;
-  are_requests_stale_ |= parents_.select_parent(now);
+  are_requests_stale_ |= parents_.select_parent(now, late_frames_.has_late_frames(now));
   if (find_parent() != nullptr) parent_time_ = now;
   mirror_.update_states(now, demand_.get_streams());
   if (!feed_.update_children(now, make_feed_state(now))) return;
@@ -369,8 +371,9 @@ bool Edge::Implementation::accept_frame(TimePoint now, PeerId peer, const FrameI
          info.capture_time < now + kMaxCaptureLead;
 }
 
-void Edge::Implementation::on_frame_completed(TimePoint now, PeerId /*peer*/, const FramePointer& frame) {
+void Edge::Implementation::on_frame_completed(TimePoint now, PeerId peer, const FramePointer& frame) {
   FrameInfo info = frame->get_info();
+  if (peer == parents_.get_active_peer()) late_frames_.record_frame(now, peer, info);
   ++totals_.received_frame_count;
   totals_.received_size += info.size;
   info.sender_stamp = {.clock_id = clock_id_, .capture_time = info.capture_time, .clock_error = info.clock_error};

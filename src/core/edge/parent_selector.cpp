@@ -1,6 +1,7 @@
 #include "core/edge/parent_selector.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 #include <utility>
 
@@ -12,8 +13,20 @@ namespace {
 
 // A starting edge waits this long for the first origin, so that it does not load a studio for nothing.
 constexpr Duration kStartTimeout = 1s;
-// Round trips that differ by less count as equal.
-constexpr Duration kRoundTripResolution = 10ms;
+// A parent sends each frame to its children in turn, and its failure affects them all. So each sibling counts like this
+// much of a round trip.
+constexpr Duration kSiblingCost = 5ms;
+// A move between equally near parents must reduce the number of siblings by two, so that the edge's move makes no other
+// edge return.
+constexpr Duration kMinCostGain = kSiblingCost * 3 / 2;
+// Siblings see the same gain. Each adds a random part of this to kHoldTime, and so sees the earlier ones' moves.
+constexpr Duration kMaxMoveSpread = 4s;
+// Each second with late frames counts against the parent like 25 ms of a round trip. The limit keeps an edge from a
+// distant parent if the frames are late everywhere.
+constexpr double kLatenessCostRatio = 0.025;
+constexpr double kMaxLatenessS = 4;
+// An overloaded parent recovers once its children have left, so they must not return soon.
+constexpr Duration kLatenessDecayTime = 120s;
 
 }  // namespace
 
@@ -96,6 +109,20 @@ PeerId ParentSelector::find_usable_peer(TimePoint now, Candidate& candidate) con
   return is_usable ? active->peer : PeerId::kNone;
 }
 
+void ParentSelector::update_lateness(TimePoint now, bool has_late_frames) {
+  const double elapsed_s = to_seconds(now - std::min(std::exchange(lateness_time_, now), now));
+  const double decay_factor = std::exp(-elapsed_s / to_seconds(kLatenessDecayTime));
+  for (auto& [id, candidate] : candidates_) {
+    const double added_s = has_late_frames && id == selected_id_ ? elapsed_s : 0;
+    candidate.lateness_s = std::min((candidate.lateness_s * decay_factor) + added_s, kMaxLatenessS);
+  }
+}
+
+Duration ParentSelector::compute_cost(const Candidate& candidate, PeerId peer) const {
+  return transport_.find_peer_clock(peer)->get_base_round_trip_time() +
+         (kSiblingCost * peers_.at(peer).offer.sibling_count) + from_seconds(candidate.lateness_s * kLatenessCostRatio);
+}
+
 ParentSelector::Rank ParentSelector::get_rank(PeerId peer) const {
   const Identity& identity = peers_.at(peer).identity;
   const EdgeOffer& offer = peers_.at(peer).offer;
@@ -107,7 +134,8 @@ ParentSelector::Rank ParentSelector::get_rank(PeerId peer) const {
           .depth = offer.path.size()};
 }
 
-bool ParentSelector::select_parent(TimePoint now) {
+bool ParentSelector::select_parent(TimePoint now, bool has_late_frames) {
+  update_lateness(now, has_late_frames);
   const auto previous_state = std::tuple(active_peer_, selected_id_, retiring_id_);
   if (now >= retirement_time_) retiring_id_.reset();
   bool has_new_peer = false;
@@ -118,29 +146,33 @@ bool ParentSelector::select_parent(TimePoint now) {
     CandidateId id;
     PeerId peer = PeerId::kNone;
     Rank rank;
-    int64_t round_trip_count = 0;
+    Duration cost{};
     uint64_t tie_break = 0;
   };
   std::vector<Choice> choices;
   for (auto& [id, candidate] : candidates_) {
     const PeerId peer = find_usable_peer(now, candidate);
     if (peer == PeerId::kNone) continue;
-    const Duration round_trip_time = transport_.find_peer_clock(peer)->get_base_round_trip_time();
-    choices.push_back({id, peer, get_rank(peer), round_trip_time / kRoundTripResolution, candidate.tie_break});
+    choices.push_back({id, peer, get_rank(peer), compute_cost(candidate, peer), candidate.tie_break});
   }
-  const auto best = std::ranges::min_element(choices, {}, [](const Choice& choice) {
-    return std::tuple(choice.rank, choice.round_trip_count, choice.tie_break);
-  });
+  const auto best = std::ranges::min_element(
+      choices, {}, [](const Choice& choice) { return std::tuple(choice.rank, choice.cost, choice.tie_break); });
   auto current = std::ranges::find_if(choices, [this](const Choice& choice) { return choice.id == selected_id_; });
   if (current == choices.end()) {
     const bool is_early =
         best != choices.end() && change_count_ == 0 && best->rank.origin_index > 0 && now < start_time_ + kStartTimeout;
     if (!is_early) current = best;
   } else {
-    better_since_time_ = best->rank < current->rank ? std::min(better_since_time_, now) : kNever;
+    if (best->rank < current->rank) {
+      move_time_ = std::min(move_time_, now + kHoldTime);
+    } else if (best->cost + kMinCostGain > current->cost) {
+      move_time_ = kNever;
+    } else if (move_time_ == kNever) {
+      move_time_ = now + kHoldTime + from_seconds(to_seconds(kMaxMoveSpread) * random_.draw_uniform());
+    }
     const bool is_urgent = std::pair(best->rank.is_origin_isolated, best->rank.is_draining) <
                            std::pair(current->rank.is_origin_isolated, current->rank.is_draining);
-    if (is_urgent || now - kHoldTime >= better_since_time_) current = best;
+    if (is_urgent || now >= move_time_) current = best;
   }
   const bool has_parent = current != choices.end();
   change_parent(now, has_parent ? std::optional(current->id) : std::nullopt);
@@ -155,7 +187,7 @@ void ParentSelector::change_parent(TimePoint now, std::optional<CandidateId> id)
   retiring_id_ = id ? selected_id_ : std::nullopt;
   retirement_time_ = now + kOverlapTime;
   selected_id_ = id;
-  better_since_time_ = kNever;
+  move_time_ = kNever;
   if (id) ++change_count_;
 }
 

@@ -3,9 +3,11 @@
 // A candidate is one edge, or the gateways of one site, of which the active one feeds. Its EdgeOffer lists the edges
 // above it. An edge takes no parent that lists it, and leaves one that comes to, so no loop lasts.
 //
-// The best candidate has an origin that hears other sites, then no draining edge in its path, then the origin that is
-// first in the configuration, then the least depth. A parent that fails, is isolated or drains is replaced at once. Any
-// other is replaced only by one that has been better for kHoldTime. The old parent keeps feeding for kOverlapTime.
+// The best candidate has an origin that receives from other sites, then no draining edge in its path, then the origin
+// that is first in the configuration, then the least depth, then the least cost: the round trip, plus terms for the
+// other edges that it feeds and for its recent late frames. A parent that fails, is isolated or drains is replaced at
+// once. Any other is replaced only by one that has been better for kHoldTime. The old parent keeps feeding for
+// kOverlapTime.
 #pragma once
 
 #include <map>
@@ -47,8 +49,8 @@ class ParentSelector {
   void remove_peer(PeerId peer);
   // Returns false if the value is malformed.
   bool receive_state(PeerId peer, Topic topic, ByteSpan value);
-  // Returns whether a result of get_active_peer or get_use has changed.
-  bool select_parent(TimePoint now);
+  // Returns whether a result of get_active_peer or get_use has changed. has_late_frames is of the current parent.
+  bool select_parent(TimePoint now, bool has_late_frames);
 
   [[nodiscard]] const std::map<PeerId, ParentPeer>& get_peers() const { return peers_; }
   // The peer that feeds this edge, or PeerId::kNone.
@@ -65,6 +67,7 @@ class ParentSelector {
   struct Candidate {
     GatewaySelector gateways;
     uint64_t tie_break = 0;
+    double lateness_s = 0;  // How long its frames have been late. It decays.
   };
   // Lower is better.
   struct Rank {
@@ -81,6 +84,8 @@ class ParentSelector {
   [[nodiscard]] bool is_configured(PeerId peer) const;
   // PeerId::kNone unless the candidate can feed this edge now.
   PeerId find_usable_peer(TimePoint now, Candidate& candidate) const;
+  void update_lateness(TimePoint now, bool has_late_frames);
+  [[nodiscard]] Duration compute_cost(const Candidate& candidate, PeerId peer) const;
   [[nodiscard]] Rank get_rank(PeerId peer) const;
   void change_parent(TimePoint now, std::optional<CandidateId> id);
 
@@ -94,8 +99,9 @@ class ParentSelector {
   std::optional<CandidateId> retiring_id_;
   PeerId active_peer_ = PeerId::kNone;
   TimePoint start_time_ = kNever;
+  TimePoint lateness_time_ = kNever;  // Of the last update_lateness.
   TimePoint retirement_time_ = kNever;
-  TimePoint better_since_time_ = kNever;
+  TimePoint move_time_ = kNever;  // kNever unless a candidate is better than the parent.
   size_t standby_count_ = 0;
   uint64_t change_count_ = 0;
 };

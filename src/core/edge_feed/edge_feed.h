@@ -1,9 +1,9 @@
 // The parent's side of edges, in a gateway or in another edge. It decides which edges it feeds and which of their
 // layers fit, forwards those frames, and reports each requested stream's status.
 //
-// An edge is fed while it selects this parent, is heard, and has one of FeedState::max_child_count slots. It keeps its
-// slot for as long as that holds. As many draining edges have slots in addition, so that their successors can start.
-// Layer 0 of all streams is admitted before any upper layer.
+// An edge is fed while it selects this parent, is reachable, and has one of FeedState::max_child_count slots. It keeps
+// its slot for as long as that holds. As many draining edges have slots in addition, so that their successors can
+// start. Layer 0 of all streams is admitted before any upper layer.
 #pragma once
 
 #include <array>

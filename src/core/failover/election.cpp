@@ -38,7 +38,7 @@ void Election::set_last_receive_time(PeerId peer, TimePoint time) {
     record_stall(time - sibling.last_receive_time - kActiveHeartbeatInterval - kMaxObservedStep);
   sibling.last_receive_time = time;
   sibling.silence = {};
-  sibling.active_timeout = timeout_.get_timeout();
+  sibling.active_timeout = timeout_.get_timeout(sibling.state.cpu_quota_period);
 }
 
 // No timeout would outlast a long stall, so it says nothing about the right one.
@@ -53,8 +53,8 @@ void Election::accept_handover(PeerId peer, uint64_t term) {
   is_handover_offered_ = true;
 }
 
-void Election::record_lost_rival(uint64_t term) {
-  // A rival wins with an equal term too, if its index is lower.
+void Election::record_lost_claimant(uint64_t term) {
+  // A second active gateway wins with an equal term too, if its index is lower.
   if (!state_.role.is_active || term < state_.role.term) return;
   successor_term_ = std::max({successor_term_, std::min(term, kMaxReportedTerm), state_.role.term + 1});
   state_.highest_term = std::max(state_.highest_term, successor_term_);
@@ -78,7 +78,7 @@ TimePoint Election::advance(TimePoint now, Duration receive_delay) {
     is_handover_offered_ = false;
   }
   const bool reaches_no_peer = state_.reachability && !is_better_reachability(*state_.reachability, {});
-  state_.was_isolated = is_role_contested() && (state_.was_isolated || reaches_no_peer);
+  state_.was_isolated = is_split_brain() && (state_.was_isolated || reaches_no_peer);
   had_candidate_ = std::ranges::any_of(std::views::values(siblings_), &Sibling::is_candidate);
   return now + interval;
 }
@@ -114,7 +114,7 @@ bool Election::is_any_sibling_silent() const {
          static_cast<ptrdiff_t>(gateway_count_);
 }
 
-bool Election::is_role_contested() const {
+bool Election::is_split_brain() const {
   return state_.role.is_active &&
          (is_any_sibling_silent() || std::ranges::any_of(std::views::values(siblings_), &Sibling::is_serving));
 }
@@ -135,19 +135,19 @@ bool Election::has_only_declining_candidates() const {
   return !candidates.empty() && std::ranges::all_of(candidates, &SiblingState::declines_takeover, &Sibling::state);
 }
 
-// Such a rival took over while it was cut off, and this gateway would replace it again. Renewing the claim avoids both
-// takeovers. An equal term causes no renewal, so the index decides that case.
-bool Election::is_isolated_rival(const Sibling& sibling) const {
+// Such a gateway took over while it was cut off, and this gateway would replace it again. Renewing the claim avoids
+// both takeovers. An equal term causes no renewal, so the index decides that case.
+bool Election::is_isolated_claimant(const Sibling& sibling) const {
   const std::optional<Reachability>& own = state_.reachability;
-  const std::optional<Reachability>& rival = sibling.state.reachability;
-  if (state_.is_stopping || sibling.state.role.term <= state_.role.term || !own || !rival) return false;
-  if (sibling.state.was_isolated && !state_.was_isolated) return !is_better_reachability(*rival, *own);
-  return own->reaches_other_sites && !rival->reaches_other_sites && is_better_reachability(*own, *rival);
+  const std::optional<Reachability>& claimant = sibling.state.reachability;
+  if (state_.is_stopping || sibling.state.role.term <= state_.role.term || !own || !claimant) return false;
+  if (sibling.state.was_isolated && !state_.was_isolated) return !is_better_reachability(*claimant, *own);
+  return own->reaches_other_sites && !claimant->reaches_other_sites && is_better_reachability(*own, *claimant);
 }
 
 bool Election::is_outranked() const {
   return std::ranges::any_of(std::views::values(siblings_), [this](const Sibling& sibling) {
-    return sibling.is_serving() && !is_isolated_rival(sibling) &&
+    return sibling.is_serving() && !is_isolated_claimant(sibling) &&
            outranks_claim(sibling.state.role, sibling.gateway_index, state_.role, gateway_index_);
   });
 }

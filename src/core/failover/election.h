@@ -9,8 +9,8 @@
 // with a higher term, so that every peer returns to it as in any other takeover. A term that a third gateway passes on
 // is no reason to renew: its holder may be alive, and would renew in turn.
 //
-// It also renews its claim against a rival that reaches no other site, or that has been cut off from every peer and is
-// no better now. Such a rival lacks the routes and subscriptions.
+// It also renews its claim against a second active gateway that reaches no other site, or that has been cut off from
+// every peer and is no better now. Such a gateway lacks the routes and subscriptions.
 //
 // A sibling's silence is counted only while this process runs. A poll that comes late adds at most kMaxObservedStep,
 // so a process that was descheduled reads its socket several times before it judges.
@@ -30,7 +30,7 @@ class Election {
   static constexpr Duration kStandbyHeartbeatInterval = 40ms;
   static constexpr Duration kActiveTimeout = ElectionTimeout::kMinTimeout;
   static constexpr Duration kStandbyTimeout = ElectionTimeout::kMaxTimeout;
-  // How long a starting gateway waits for siblings that it has not heard from.
+  // How long a starting gateway waits for siblings that it has no packet from.
   static constexpr Duration kStartTimeout = 500ms;
 
   struct Sibling {
@@ -55,7 +55,7 @@ class Election {
   void remove_sibling(PeerId peer) { siblings_.erase(peer); }
 
   // Another site has followed a sibling with `term` in this gateway's stead, and has lost that sibling.
-  void record_lost_rival(uint64_t term);
+  void record_lost_claimant(uint64_t term);
   void set_caught_up(bool is_caught_up) { state_.is_caught_up = is_caught_up; }
   // The results of the ReachabilityMonitor.
   void set_reachability(const std::optional<Reachability>& reachability, bool is_replacement_due) {
@@ -63,6 +63,8 @@ class Election {
     is_replacement_due_ = is_replacement_due;
   }
   void set_takeover_declined(bool is_declined) { state_.declines_takeover = is_declined; }
+  void set_browsers_deferred(bool are_deferred) { state_.defers_browsers = are_deferred; }
+  void set_cpu_quota_period(Duration period) { state_.cpu_quota_period = period; }
   void set_connected_sites(std::vector<SiteId> sites) { state_.connected_sites = std::move(sites); }
   // This gateway no longer takes over.
   void set_stopping() { state_.is_stopping = true; }
@@ -75,7 +77,7 @@ class Election {
   [[nodiscard]] const std::map<PeerId, Sibling>& get_siblings() const { return siblings_; }
   [[nodiscard]] bool is_any_sibling_silent() const;
   // Whether this gateway is active, and a sibling is too or may be.
-  [[nodiscard]] bool is_role_contested() const;
+  [[nodiscard]] bool is_split_brain() const;
   // What the only active sibling has announced. Empty unless this gateway could take over.
   [[nodiscard]] std::optional<Reachability> get_active_reachability() const;
   // Whether a sibling could take over, and each such sibling declines to.
@@ -89,7 +91,7 @@ class Election {
   void observe_silence(TimePoint now, Duration receive_delay);
   void record_stall(Duration stall);
   void restart_after_stall();
-  [[nodiscard]] bool is_isolated_rival(const Sibling& sibling) const;
+  [[nodiscard]] bool is_isolated_claimant(const Sibling& sibling) const;
   [[nodiscard]] bool is_outranked() const;
   [[nodiscard]] bool is_takeover_due() const;
 

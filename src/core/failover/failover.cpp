@@ -91,6 +91,7 @@ GatewayRole Failover::advance_election(TimePoint now) {
     election_.set_last_receive_time(peer, context_.failure_detector.get_sibling_evidence_time(peer));
   }
   election_.set_caught_up(is_caught_up(now));
+  election_.set_browsers_deferred(now < context_.browser_deferral_end_time);
   if (context_.config.site_gateways.size() > 1) {
     reachability_monitor_.advance(now, election_.get_active_reachability(), election_.has_only_declining_candidates());
     election_.set_takeover_declined(reachability_monitor_.declines_takeover());
@@ -98,7 +99,7 @@ GatewayRole Failover::advance_election(TimePoint now) {
     election_.set_reachability(reachability_monitor_.get_reachability(), reachability_monitor_.is_replacement_due());
   }
   limit_divider_.advance(now);
-  election_.record_lost_rival(neighbors_.get_lost_rival_term());
+  election_.record_lost_claimant(neighbors_.get_lost_claimant_term());
   poll_time_ = election_.advance(now, context_.failure_detector.get_receive_delay());
   if (election_.get_state() != announced_state_) {
     if (context_.is_serving() && election_.get_state().role.term > context_.role.term) keep_own_state(now);
@@ -128,8 +129,8 @@ void Failover::update_handshake_limit() {
 }
 
 void Failover::update_client_heartbeats() {
-  const Duration interval = election_.is_role_contested() && !is_overloaded_
-                                ? kContestedHeartbeatInterval
+  const Duration interval = election_.is_split_brain() && !is_overloaded_
+                                ? kSplitBrainHeartbeatInterval
                                 : get_heartbeat_interval(announced_state_.role);
   if (std::exchange(client_heartbeat_interval_, interval) == interval) return;
   for (const auto& [peer, entry] : context_.peers) {
@@ -139,7 +140,7 @@ void Failover::update_client_heartbeats() {
 
 void Failover::report_client_reachability(TimePoint now) {
   const std::optional<Reachability>& reachability = reachability_monitor_.get_reachability();
-  if (!election_.is_role_contested() || !reachability) return neighbors_.set_client_reachability(0, std::nullopt);
+  if (!election_.is_split_brain() || !reachability) return neighbors_.set_client_reachability(0, std::nullopt);
   neighbors_.set_client_reachability(reachability_monitor_.count_unreached_client_kinds(now), reachability);
 }
 
@@ -241,6 +242,12 @@ ReachedClientCounts Failover::count_reached_clients() const {
 bool Failover::is_sibling_active(PeerId peer) const {
   const auto entry = election_.get_siblings().find(peer);
   return entry != election_.get_siblings().end() && entry->second.is_serving();
+}
+
+bool Failover::is_active_sibling_deferring_browsers() const {
+  return std::ranges::any_of(std::views::values(election_.get_siblings()), [](const Election::Sibling& sibling) {
+    return sibling.is_serving() && sibling.state.defers_browsers;
+  });
 }
 
 std::vector<SiblingStatus> Failover::get_sibling_statuses() const {

@@ -26,7 +26,8 @@ class Failover {
   void receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes);
   // Call it when the configuration has changed.
   void apply_config(TimePoint now);
-  // An overloaded gateway has no CPU time for the heartbeats of a contested role.
+  void set_cpu_quota_period(Duration period) { election_.set_cpu_quota_period(period); }
+  // An overloaded gateway has no CPU time for the heartbeats of a split brain.
   void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
   // The notices that tell the siblings that this gateway is busy. Empty unless they have changed since the last call.
   std::optional<std::vector<LivenessNotice>> poll_liveness_notices(TimePoint now);
@@ -52,11 +53,12 @@ class Failover {
   [[nodiscard]] TimePoint get_predecessor_time() const { return election_.get_predecessor_time(); }
   [[nodiscard]] bool was_predecessor_isolated() const { return election_.was_predecessor_isolated(); }
   // Whether this gateway is active and reaches no other site, while a sibling may be active and reach one.
-  [[nodiscard]] bool is_isolated_rival(TimePoint now) const {
-    return election_.is_role_contested() && reachability_monitor_.is_isolated(now);
+  [[nodiscard]] bool is_isolated_claimant(TimePoint now) const {
+    return election_.is_split_brain() && reachability_monitor_.is_isolated(now);
   }
   [[nodiscard]] ReachedClientCounts count_reached_clients() const;
   [[nodiscard]] bool is_sibling_active(PeerId peer) const;
+  [[nodiscard]] bool is_active_sibling_deferring_browsers() const;
   // The sites to which the active sibling has working paths.
   [[nodiscard]] const std::vector<ReplicatedPath>& get_replicated_paths() const { return path_replica_.paths; }
   [[nodiscard]] std::vector<SiblingStatus> get_sibling_statuses() const;

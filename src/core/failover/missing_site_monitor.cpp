@@ -36,8 +36,8 @@ void MissingSiteMonitor::advance(TimePoint now, std::span<const SiteId> sibling_
     const auto previous = previous_probes.find(peer);
     Probe& probe = probes_[peer] = previous == previous_probes.end() ? Probe{.start_time = now} : previous->second;
     // A site that is down gets only heartbeats.
-    const bool is_heard = now < context_.transport.get_last_receive_time(peer) + kHeartbeatTimeout;
-    const bool is_reached = is_heard && check_gateway(now, peer, probe.start_time);
+    const bool has_recent_packet = now < context_.transport.get_last_receive_time(peer) + kHeartbeatTimeout;
+    const bool is_reached = has_recent_packet && check_gateway(now, peer, probe.start_time);
     probe.reply_start_time = is_reached ? std::min(probe.reply_start_time, now) : kNever;
     first_reply_time = std::min(first_reply_time, probe.reply_start_time);
     reaches_more_sites_ |= is_reached && now >= probe.reply_start_time + get_confirmation_time(peer, remote_gateways);

@@ -160,24 +160,24 @@ void ReachabilityMonitor::compare_reachability(TimePoint now, const std::optiona
   if (is_replacement_due_ && !active_reachability->reaches_other_sites) wait_start_time_ = now;
 }
 
-// Returns whether this standby declines a takeover: it hears no client at all, or has lacked the active gateway's
-// cameras or its viewers for longer than a stall or a handshake explains.
+// Returns whether this standby declines a takeover: it receives from no client at all, or has lacked the active
+// gateway's cameras or its viewers for longer than a stall or a handshake explains.
 bool ReachabilityMonitor::check_missing_clients(TimePoint now, const std::optional<Reachability>& active_reachability) {
   if (!active_reachability) {
     missing_kind_start_time_ = kNever;
     return false;
   }
-  Reachability heard;
-  bool is_any_client_heard = false;
+  Reachability reached;
+  bool has_any_client_packet = false;
   for (const auto& [peer, client] : clients_) {
-    if (!is_client_heard(now, peer)) continue;
-    is_any_client_heard = true;
-    if (!client.is_guest) count_client(heard, client.is_camera);
+    if (!has_recent_client_packet(now, peer)) continue;
+    has_any_client_packet = true;
+    if (!client.is_guest) count_client(reached, client.is_camera);
   }
-  const bool lacks_cameras = active_reachability->camera_count > 0 && heard.camera_count == 0;
-  const bool lacks_viewers = active_reachability->viewer_count > 0 && heard.viewer_count == 0;
+  const bool lacks_cameras = active_reachability->camera_count > 0 && reached.camera_count == 0;
+  const bool lacks_viewers = active_reachability->viewer_count > 0 && reached.viewer_count == 0;
   missing_kind_start_time_ = lacks_cameras || lacks_viewers ? std::min(missing_kind_start_time_, now) : kNever;
-  return active_reachability->sites.size() <= 1 && ((lacks_cameras && lacks_viewers && !is_any_client_heard) ||
+  return active_reachability->sites.size() <= 1 && ((lacks_cameras && lacks_viewers && !has_any_client_packet) ||
                                                     now >= missing_kind_start_time_ + kMaxConnectionSkew);
 }
 
@@ -212,14 +212,14 @@ bool ReachabilityMonitor::is_site_representative(TimePoint now, PeerId peer) con
          now < context_.transport.get_acknowledged_send_time(active_peer) + get_remote_takeover_time(active_peer);
 }
 
-bool ReachabilityMonitor::is_client_heard(TimePoint now, PeerId peer) const {
+bool ReachabilityMonitor::has_recent_client_packet(TimePoint now, PeerId peer) const {
   return now - context_.transport.get_last_receive_time(peer) < kClientHeartbeatInterval * 5 / 2;
 }
 
 Reachability ReachabilityMonitor::estimate_upper_bound(TimePoint now) const {
   Reachability bound{.reaches_other_sites = !remote_gateways_.empty()};
   for (const auto& [peer, client] : clients_) {
-    if (!client.is_guest && is_client_heard(now, peer) && now >= client.connect_time + kMaxConnectionSkew)
+    if (!client.is_guest && has_recent_client_packet(now, peer) && now >= client.connect_time + kMaxConnectionSkew)
       count_client(bound, client.is_camera);
   }
   return bound;
@@ -241,7 +241,7 @@ Reachability ReachabilityMonitor::measure_clients(TimePoint now) {
     const bool is_reached = check_client(now, peer, client);
     if (is_reached) count_client(reachability, client.is_camera);
     // A viewer that has left gives its part to the next one.
-    if (!client.is_camera && (is_reached || is_client_heard(now, peer))) ++pinged_viewer_count;
+    if (!client.is_camera && (is_reached || has_recent_client_packet(now, peer))) ++pinged_viewer_count;
   }
   if (reachability.viewer_count > 0 || has_recent_acknowledgement) reachability.viewer_count += unpinged_viewer_count;
   return reachability;

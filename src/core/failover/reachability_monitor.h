@@ -85,7 +85,7 @@ class ReachabilityMonitor {
   [[nodiscard]] Duration get_remote_takeover_time(PeerId peer) const;
   [[nodiscard]] bool has_acknowledged_heartbeat(TimePoint now) const;
   [[nodiscard]] bool is_site_representative(TimePoint now, PeerId peer) const;
-  [[nodiscard]] bool is_client_heard(TimePoint now, PeerId peer) const;
+  [[nodiscard]] bool has_recent_client_packet(TimePoint now, PeerId peer) const;
   [[nodiscard]] bool has_large_audience() const { return viewer_count_ >= kLargeAudienceSize; }
   // A standby must be better without it, since it would be as late once it is active.
   [[nodiscard]] Duration get_allowance() const {

@@ -1,1 +1,1 @@
-viewcast_add_module(forest DEPENDS viewcast_base viewcast_wire)
+viewcast_add_module(forest DEPENDS viewcast_base viewcast_wire TEST_DEPENDS viewcast_baselines)

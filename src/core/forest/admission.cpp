@@ -13,6 +13,9 @@ namespace {
 bool fits_budget(const Claim& claim, const Budget& budget) {
   constexpr double kRateNoiseFactor = 1.1;
   if (claim.was_admitted) return claim.rate <= budget.capacity - budget.admitted_rate;
+  if (claim.is_optional &&
+      budget.admitted_rate + claim.rate > budget.capacity * forest_parameters::kOptionalClaimUtilization)
+    return false;
   return claim.rate <= std::max(budget.get_spare_rate(), BitRate()) &&
          (!budget.min_skipped_rate || claim.rate * kRateNoiseFactor < *budget.min_skipped_rate);
 }
@@ -33,7 +36,7 @@ void admit_claims(std::span<Claim> claims) {
     const auto full_budget =
         std::ranges::find_if(budgets, [&](const Budget* budget) { return !fits_budget(claim, *budget); });
     claim.full_budget = full_budget == budgets.end() ? nullptr : *full_budget;
-    if (full_budget != budgets.end() && !claim.is_tentative) {
+    if (full_budget != budgets.end() && !claim.is_tentative && !claim.is_optional) {
       (*full_budget)->min_skipped_rate = std::min((*full_budget)->min_skipped_rate.value_or(claim.rate), claim.rate);
     }
     if (claim.group) {

@@ -34,6 +34,9 @@ struct Claim {
   std::array<Budget*, 2> budgets{};  // The second may be null.
   bool was_admitted = false;
   bool is_tentative = false;  // It is only tested, and takes no capacity.
+  // It is newly admitted only up to kOptionalClaimUtilization. Its refusal shows no scarcity, and blocks no other
+  // claim.
+  bool is_optional = false;
   // The layers of one stream for one receiver share a group. After a claim that does not fit, its group is skipped.
   std::optional<uint64_t> group;
   const Budget* full_budget = nullptr;  // The result: the first budget that it does not fit, or null if it is admitted.

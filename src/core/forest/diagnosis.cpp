@@ -245,7 +245,7 @@ std::optional<TrackStatus> explain_failed_request(const SiteState& site, const T
   if (is_silent(site.neighbors.at(request.parent), kNever)) return std::nullopt;
   if (const std::optional loss = find_link_loss(site, node, request.parent))
     return TrackStatus{StreamState::kUnreachable, *loss};
-  // A parent that is heard drops the frames that full uplinks have made late.
+  // A parent that is reachable drops the frames that full uplinks have made late.
   if (const RefusalDetail detail = explain_poor_delivery(site, node);
       site.is_large_space() && is_capacity_cause(detail.cause))
     return TrackStatus{StreamState::kNoBandwidth, detail};

@@ -36,8 +36,8 @@ TrackStatus explain_price(const SiteState& site, TimePoint now, const TreeNode& 
 // `cheapest` is the candidate with the lowest min_bid, or null if there is none.
 TrackStatus diagnose_refusal(const SiteState& site, TimePoint now, const TreeNode& node, const Candidate* cheapest);
 
-// Returns `refusal`, with the full resource in place of `no_frames` if the last hop of a settled route is heard, and is
-// full by its quote or was so recently with no frame since.
+// Returns `refusal`, with the full resource in place of `no_frames` if the last hop of a settled route is reachable,
+// and is full by its quote or was so recently with no frame since.
 TrackStatus explain_silence(const SiteState& site, TimePoint now, const TreeNode& node, TrackStatus refusal);
 
 }  // namespace viewcast

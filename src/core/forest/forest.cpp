@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "core/base/error.h"
+#include "core/forest/audience/audience_policy.h"
 #include "core/forest/demand.h"
 #include "core/forest/diagnosis.h"
 #include "core/forest/inbox.h"
@@ -38,6 +39,12 @@ void assert_invariants(const SiteState& site, const TreeNode& node) {
     VIEWCAST_ASSERT(!child.is_carried || request == nullptr || child.request.level > node.position.level);
     VIEWCAST_ASSERT(!child.is_carried || !is_refusal(site.get_status(node).state));
   }
+}
+
+std::unique_ptr<TreePolicy> make_tree_policy(const SiteState& site, ForestListener& listener) {
+  if (!is_baseline(site.config.policy)) return std::make_unique<AudiencePolicy>(site, listener);
+  VIEWCAST_ASSERT(site.config.baseline_factory != nullptr);
+  return site.config.baseline_factory(site, listener);
 }
 
 }  // namespace
@@ -115,6 +122,7 @@ class Forest::Implementation {
     auction_.admit_requests(now);
     if (router_.advance(now)) {
       for (auto& [id, neighbor] : site_.neighbors) neighbor.routing = router_.describe_neighbor(id);
+      site_.routes_for_viewers = router_.routes_for_viewers();
     }
     outbox_.send_changes(now);
     int64_t entry_count = 0;

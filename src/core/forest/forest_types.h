@@ -1,6 +1,7 @@
 // The inputs and outputs of a site's Forest.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -15,18 +16,27 @@
 
 namespace viewcast {
 
-// kViewcast is the product; the others are baselines for measurement, on the same transport. kAuction is
-// kViewcast without source routing; it needs fewer control bytes, and journal/source-routing.md has what it loses.
+class ForestListener;
+class TreePolicy;
+struct SiteState;
+
+// kViewcast is the product. kAuction is kViewcast without source routing; it needs fewer control bytes, and
+// journal/source-routing.md has what it loses. The others are baselines for measurement, and are in lab/baselines.
 enum class Policy : uint8_t { kViewcast, kDirect, kHub, kUnranked, kViewcastClassic, kPlanned, kAuction };
 
 std::optional<Policy> parse_policy(std::string_view name);
 std::string_view get_policy_name(Policy policy);
+inline bool is_baseline(Policy policy) {
+  return policy != Policy::kViewcast && policy != Policy::kAuction;
+}
+using BaselineFactory = std::unique_ptr<TreePolicy> (*)(const SiteState& site, ForestListener& listener);
 
 struct ForestConfig {
   SiteId site = SiteId::kNone;
   Duration deadline = 300ms;
   Duration frame_period = 66667us;
   Policy policy = Policy::kViewcast;
+  BaselineFactory baseline_factory = nullptr;  // Required if `policy` is a baseline.
   uint64_t seed = 0;
   TimePoint first_offline_time = kDistantPast;  // Until then, a camera without a session may still be connecting.
 };
@@ -60,7 +70,7 @@ inline constexpr double kEdgeUplinkShare = 0.05;
 // What the site's gateway knows about one of its cameras, apart from its frames.
 struct CameraReport {
   bool is_connected = false;
-  bool is_publishing = false;  // The camera says so and is heard, so missing frames do not make it `offline`.
+  bool is_publishing = false;  // The camera says so and is reachable, so missing frames do not make it `offline`.
   // Cumulative, for each declared layer. Empty keeps the last declaration; without any, all layers add the same.
   std::vector<float> utilities;
   // From capture to publication, while the camera drops its frames because that exceeds the deadline. Otherwise 0.
@@ -91,7 +101,7 @@ struct NeighborPath {
   TimePoint last_receive_time;
   Duration inbound_delay = one_way_delay;
   double loss_ratio = 0;  // Of the packets toward the neighbour.
-  // Unlike last_receive_time, this does not count the first round trip of a new link as heard.
+  // Unlike last_receive_time, this does not count the first round trip of a new link as reachable.
   TimePoint last_packet_time = last_receive_time;
   // The neighbour sends its state to another active gateway of this site, so its routes here are not renewed.
   bool is_following_sibling = false;

@@ -41,15 +41,16 @@ struct Request {
   Duration max_cached_age{};     // The parent starts with the cached frames that are younger than this.
   bool is_continuation = false;  // Those frames follow the last one that the child has.
   SubtreeDemand demand;
-  float bid = 0;             // What the objective loses without this copy: little, if another parent is available.
-  float upstream_bid = 0;    // The same if the parent loses the track, and with it all of its descendants.
-  CoarseNumber grant_bonus;  // The share by which a grant raises both, until the child learns of it.
-  bool is_standing = false;  // The child takes it to be refused, so a refusal is no news.
+  float bid = 0;               // What the objective loses without this copy: little, if another parent is available.
+  float upstream_bid = 0;      // The same if the parent loses the track, and with it all of its descendants.
+  CoarseNumber grant_bonus;    // The share by which a grant raises both, until the child learns of it.
+  bool is_standing = false;    // The child takes it to be refused, so a refusal is no news.
+  bool is_speed_move = false;  // The child has another parent, and would only gain latency.
 
   bool operator==(const Request&) const = default;
   static auto tie_fields(auto& self) {
     return std::tie(self.track, self.id, self.level, self.max_cached_age, self.is_continuation, self.demand, self.bid,
-                    self.upstream_bid, self.grant_bonus, self.is_standing);
+                    self.upstream_bid, self.grant_bonus, self.is_standing, self.is_speed_move);
   }
 };
 
@@ -198,9 +199,12 @@ struct Route {
   uint8_t hop_count = 0;
   std::optional<SiteId> first_relay;  // The site after `source`, unless that is the sender.
   std::optional<CoarseNumber> price;  // The sum over the path for the source's largest track, if the sender knows it.
+  uint16_t delay_error_ms = 0;        // By how much the hops between coarse clocks may have raised `delay`.
+
+  [[nodiscard]] Duration get_delay_error() const { return delay_error_ms * 1ms; }
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.source, self.delay, self.hop_count, self.first_relay, self.price);
+    return std::tie(self.source, self.delay, self.hop_count, self.first_relay, self.price, self.delay_error_ms);
   }
 };
 

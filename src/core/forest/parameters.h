@@ -34,6 +34,8 @@ inline constexpr double kRelayWaitPeriods = 0.3;
 // Above this utilization, a rise in rates may leave a standing backlog. A full uplink counts as kCongestionDelay more.
 inline constexpr double kCongestedUtilization = 0.7;
 inline constexpr Duration kCongestionDelay = 60ms;
+// A parent grants a move for speed only up to this utilization. The quotes that its children read are a round trip old.
+inline constexpr double kOptionalClaimUtilization = 0.75;
 inline constexpr double kBaseLayerWaitShare = 0.2;  // Layer 0 is small, and leaves first from a backlog.
 inline constexpr float kScarceStreamPrice = 0.01F;  // The market price of a whole stream that halves the cost of speed.
 
@@ -46,6 +48,9 @@ inline constexpr float kFlickerCostShare = 0.5F;     // Of an intra-coded upper 
 inline constexpr float kMinChangesPerSecond = 1;     // Turns an interruption, which happens once, into a running cost.
 inline constexpr Duration kMinInterruption = 40ms;   // Expected of any displacement, since the other parent may refuse.
 inline constexpr Duration kKeyframeWait = 500ms;     // What an interruption of an inter-coded track lasts longer.
+
+// A route's delay is repeated until it has changed by this much. Each hop adds as much to a route's cost.
+inline constexpr Duration kRouteDelayHysteresis = 8ms;
 
 // Capacity.
 inline constexpr double kHeadroomShare = 0.01;  // Above the noise of rates and capacity estimates.

@@ -129,8 +129,10 @@ void back_off_from_parent(const SiteState& site, TimePoint now, TreeNode& node, 
   ParentBackoff backoff{.parent = request.parent,
                         .expiry_time = now + (is_brief ? kRefusalBackoff : kFailureBackoff),
                         .refusal = explain_failed_request(site, node, request)};
-  if (request.is_refused_as(StreamState::kNoBandwidth))
+  if (request.is_refused_as(StreamState::kNoBandwidth)) {
     backoff.min_bid = std::min(request.answer.cost.get_value(), kInfiniteCost / 2);
+    if (request.request.is_speed_move) backoff.refusal.reset();  // Such a refusal does not mean that a line is full.
+  }
   std::erase_if(node.search.backoffs, [&](const ParentBackoff& other) { return other.parent == request.parent; });
   node.search.backoffs.push_back(backoff);
   if (!request.is_granted() && !request.answer.referrals.empty()) node.search.referrals = request.answer.referrals;

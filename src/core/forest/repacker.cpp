@@ -14,8 +14,8 @@ using namespace forest_parameters;
 constexpr Duration kSettleTime = 300ms;  // Until quotes and adverts reflect a new copy.
 constexpr Duration kReviewInterval = 100ms;
 // A move for speed alone is certain at this gain for a whole stream, and less likely in proportion below it.
-constexpr float kCertainSpeedGain = 0.5F;
-constexpr float kMinSpeedMoveProbability = 0.2F;  // For each review.
+constexpr float kCertainSpeedGain = 1.25F;
+constexpr float kMinSpeedMoveProbability = 0.08F;  // For each review.
 // For a whole stream. A move for speed displaces only prefetches, and ends after a few changes of parent.
 constexpr float kMaxSpeedMoveBid = 4 * kPrefetchShare;
 constexpr float kMaxSpeedMoveExcessCount = 1;
@@ -89,17 +89,19 @@ bool draw_speed_move(RequestIssuer& issuer, const TreeNode& node, float gain) {
   return issuer.draw_retry_jitter() < std::max(probability, kMinSpeedMoveProbability);
 }
 
-void begin_move(const SiteState& site, RequestIssuer& issuer, TimePoint now, TreeNode& node, const Candidate& parent,
-                float max_bid) {
+ParentRequest make_move_request(const SiteState& site, RequestIssuer& issuer, TimePoint now, const TreeNode& node,
+                                const Candidate& parent, bool is_speed_move) {
   ParentRequest move = make_parent_request(site, issuer, now, node, parent);
-  move.max_bid = max_bid;
+  move.request.is_speed_move = is_speed_move;
   // The transit needs its copy before the source is rid of this one, so the move also bids for the other site.
   if (merges_copies(parent)) move.bid_factor = 2;
-  // The old parent keeps sending until it learns of the new one's grant.
-  const Duration overlap =
-      parent.round_trip_time + site.neighbors.at(node.subscription.get_request()->parent).path.one_way_delay;
-  move.request.max_cached_age = std::max(move.request.max_cached_age - overlap, Duration());
-  node.subscription.begin_move(std::move(move));
+  // The old parent keeps sending until it learns of the new one's grant. It then cancels its queued frame, so a parent
+  // that has room starts one frame earlier.
+  const Duration overlap = parent.round_trip_time +
+                           site.neighbors.at(node.subscription.get_request()->parent).path.one_way_delay -
+                           (is_speed_move ? node.descriptor.period : 0us);
+  move.request.max_cached_age = std::clamp(move.request.max_cached_age - overlap, Duration(), kMaxTrackDelay);
+  return move;
 }
 
 }  // namespace
@@ -143,11 +145,13 @@ void review_parent(const SiteState& site, RequestIssuer& issuer, TimePoint now, 
   }
   if (best == nullptr || !issuer.has_budget(now) || site.optional_downlink_rate < node.descriptor.rate) return;
   const float gain = saving - best_cost;
-  if (gain <= speed_gain && !draw_speed_move(issuer, node, gain)) return;
+  const bool is_speed_move = gain <= speed_gain;
+  if (is_speed_move && !draw_speed_move(issuer, node, gain)) return;
   const float max_bid = std::max(saving - (best->overhead_cost - best->speed_cost),
                                  speed_gain > 0 ? kMaxSpeedMoveBid * node.rate_share : 0);
-  begin_move(site, issuer, now, node, *best,
-             best->frees_source_copy || is_bypass(site, node, request, *best) ? node.surplus : max_bid);
+  ParentRequest move = make_move_request(site, issuer, now, node, *best, is_speed_move);
+  move.max_bid = best->frees_source_copy || is_bypass(site, node, request, *best) ? node.surplus : max_bid;
+  node.subscription.begin_move(std::move(move));
 }
 
 }  // namespace viewcast

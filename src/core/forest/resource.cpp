@@ -30,6 +30,7 @@ Budget* Resource::reset_budget(BitRate capacity) {
 }
 
 void Resource::record_claim(const Claim& claim) {
+  if (claim.is_optional) return;
   is_near_fit_ =
       is_near_fit_ || (claim.full_budget == &budget_ &&
                        claim.rate <= budget_.get_spare_rate() + (budget_.headroom * (1 - kReducedHeadroomShare)));

@@ -9,10 +9,9 @@ namespace {
 
 using namespace forest_parameters;
 
-constexpr Duration kDelayHysteresis = 8ms;  // Also what each hop counts.
 constexpr uint8_t kMaxHopCount = 12;
 constexpr Duration kSilenceTimeout = 250ms;
-// A new link counts as heard for a round trip. Before that, its session had a standby's heartbeat every 1.2 s.
+// A new link counts as reachable for a round trip. Before that, its session had a standby's heartbeat every 1.2 s.
 constexpr Duration kStandbySilenceTimeout = 1300ms;
 // From a withdrawal's arrival until it leaves again: the next update of the topology, and the control queue.
 constexpr Duration kWithdrawalHopTime = 40ms;
@@ -20,7 +19,7 @@ constexpr Duration kWithdrawalHopTime = 40ms;
 constexpr Duration kMaxStandingQueueTime = 2s;
 
 Duration get_route_cost(const Route& route) {
-  return route.delay + (kDelayHysteresis * route.hop_count);
+  return route.delay + (kRouteDelayHysteresis * route.hop_count);
 }
 
 std::optional<CoarseNumber> get_route_price(const SiteState& site, const Route& route, const Neighbor& last_hop) {
@@ -52,6 +51,11 @@ bool is_link_up(const Neighbor& neighbor, TimePoint now) {
          neighbor.path_time - path.last_packet_time <= kStandbySilenceTimeout;
 }
 
+uint16_t round_delay_error(Duration error) {
+  const auto error_ms = std::chrono::ceil<std::chrono::milliseconds>(error).count();
+  return static_cast<uint16_t>(std::clamp<int64_t>(error_ms, 0, UINT16_MAX));
+}
+
 // The route that continues `upstream` over the link from last_hop, whose state is `neighbor`.
 std::optional<Route> extend_route(const SiteState& site, const Route& upstream, SiteId last_hop,
                                   const Neighbor& neighbor) {
@@ -59,13 +63,34 @@ std::optional<Route> extend_route(const SiteState& site, const Route& upstream, 
   if (upstream.source == site.config.site || upstream.hop_count >= kMaxHopCount || delay > kMaxTrackDelay ||
       is_withdrawn(site, upstream))
     return std::nullopt;
-  return Route{upstream.source, delay, static_cast<uint8_t>(upstream.hop_count + 1),
-               upstream.source == last_hop ? std::nullopt : std::optional(upstream.first_relay.value_or(last_hop))};
+  const Duration hop_error = site.get_delay_uncertainty(last_hop);
+  return Route{.source = upstream.source,
+               .delay = delay,
+               .hop_count = static_cast<uint8_t>(upstream.hop_count + 1),
+               .first_relay =
+                   upstream.source == last_hop ? std::nullopt : std::optional(upstream.first_relay.value_or(last_hop)),
+               .delay_error_ms =
+                   round_delay_error(upstream.get_delay_error() + (hop_error > kAsymmetryMargin ? hop_error : 0us))};
+}
+
+// Whether `route` is so close to `previous` that the neighbours need no update.
+bool has_same_delay(const Route& route, const Route& previous) {
+  return std::chrono::abs(previous.delay - route.delay) < kRouteDelayHysteresis;
+}
+
+// Repeats the delay of `previous`, and also its error while the least delay that it implies has moved by less than
+// kRouteDelayHysteresis.
+void keep_delay(Route& route, const Route& previous) {
+  const Duration least_delay = route.delay - route.get_delay_error();
+  const bool has_same_error =
+      std::chrono::abs(previous.delay - previous.get_delay_error() - least_delay) < kRouteDelayHysteresis;
+  route.delay = previous.delay;
+  route.delay_error_ms = has_same_error ? previous.delay_error_ms : round_delay_error(route.delay - least_delay);
 }
 
 // Whether `route` cannot be `previous`, or an equally fast path, with another measurement of its delay.
 bool is_slower(const Route& route, const Route& previous) {
-  return get_route_cost(route) >= get_route_cost(previous) + kDelayHysteresis &&
+  return get_route_cost(route) >= get_route_cost(previous) + kRouteDelayHysteresis &&
          (route.hop_count != previous.hop_count || route.first_relay != previous.first_relay);
 }
 
@@ -81,7 +106,7 @@ bool is_broken(const SiteState& site, TimePoint now, const RouteEntry& entry) {
 }
 
 // When the withdrawal of `route` has arrived, if its first link is already down. The last hop of a route of two hops
-// hears the source itself, so such a route cannot be the echo of another.
+// receives from the source itself, so such a route cannot be the echo of another.
 TimePoint get_hold_down_end_time(TimePoint now, const Route& route) {
   return route.hop_count <= 2 ? now : now + route.delay + (kWithdrawalHopTime * route.hop_count);
 }
@@ -113,7 +138,7 @@ std::optional<Route> find_direct_route(const SiteState& site, TimePoint now, con
   if (!route) return std::nullopt;
   if (const auto known = site.routes.find(source); known != site.routes.end()) {
     const std::optional<Route>& previous = known->second.direct_route;
-    if (previous && std::chrono::abs(previous->delay - route->delay) < kDelayHysteresis) route = previous;
+    if (previous && has_same_delay(*route, *previous)) keep_delay(*route, *previous);
   }
   route->price = get_route_price(site, *route, *neighbor);
   return route;
@@ -125,7 +150,7 @@ void choose_preferred_neighbors(SiteState& site) {
   std::vector<std::pair<Duration, SiteId>> delays;
   delays.reserve(site.neighbors.size());
   for (const auto& [id, neighbor] : site.neighbors) {
-    delays.emplace_back(neighbor.path.inbound_delay - (neighbor.is_preferred ? kDelayHysteresis : Duration()), id);
+    delays.emplace_back(neighbor.path.inbound_delay - (neighbor.is_preferred ? kRouteDelayHysteresis : Duration()), id);
   }
   std::ranges::sort(delays);
   site.preferred_neighbors.clear();
@@ -157,8 +182,8 @@ bool update_routes(SiteState& site, TimePoint now) {
       const RouteEntry& previous = known->second;
       if (!is_slower(entry.route, previous.route))
         entry.hold_down_end_time = std::min(entry.hold_down_end_time, previous.hold_down_end_time);
-      if (std::chrono::abs(previous.route.delay - entry.route.delay) < kDelayHysteresis) {
-        entry.route.delay = previous.route.delay;
+      if (has_same_delay(entry.route, previous.route)) {
+        keep_delay(entry.route, previous.route);
         entry.change_time = previous.change_time;
         entry.route.price = previous.route.price;
       }
@@ -213,12 +238,7 @@ std::optional<Duration> get_min_delay(const SiteState& site, SiteId source, cons
 
 Duration get_route_delay_error(const SiteState& site, SiteId source) {
   const auto entry = site.routes.find(source);
-  if (entry == site.routes.end()) return 0us;
-  const Route& route = entry->second.route;
-  const Duration hop_error =
-      std::max({site.get_delay_uncertainty(source), site.get_delay_uncertainty(route.first_relay.value_or(source)),
-                site.get_delay_uncertainty(entry->second.last_hop)});
-  return hop_error > kAsymmetryMargin ? hop_error * route.hop_count : 0us;
+  return entry == site.routes.end() ? 0us : entry->second.route.get_delay_error();
 }
 
 Duration get_route_delay_increase(const SiteState& site, SiteId source) {

@@ -11,7 +11,7 @@ void choose_preferred_neighbors(SiteState& site);
 // A distance vector in which withdrawals travel faster than replacements, so that the routes from a lost site end
 // without counting to infinity. A site that loses a route tells its neighbours at once. It uses a slower replacement
 // itself, but advertises it only after a hold-down time, in which the replacement's own withdrawal would have arrived.
-// A route also ends when a preferred neighbour that is its first relay no longer hears the source.
+// A route also ends when a preferred neighbour that is its first relay no longer receives from the source.
 //
 // Returns whether a route was broken, so that the new routes are urgent.
 bool update_routes(SiteState& site, TimePoint now);
@@ -28,11 +28,10 @@ SiteId find_last_hop(const SiteState& site, SiteId source);
 std::optional<Duration> get_min_delay(const SiteState& site, SiteId source, const TrackDescriptor& descriptor);
 // By how much the delay of the route from `source` exceeds its least value of the last 2 s.
 Duration get_route_delay_increase(const SiteState& site, SiteId source);
-// By how much the delay of the route from `source` may be too high, or 0 if its sites' clocks are fine. Each hop is
-// measured between two clocks, and is taken to be as uncertain as the coarsest that this site knows of.
+// By how much the delay of the route from `source` may be too high, or 0 if its sites' clocks are fine.
 Duration get_route_delay_error(const SiteState& site, SiteId source);
 
-// Whether a neighbour that should be sending fast heartbeats is not heard.
+// Whether a neighbour that should be sending fast heartbeats is silent.
 bool is_silent(const Neighbor& neighbor, TimePoint now);
 
 }  // namespace viewcast

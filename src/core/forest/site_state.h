@@ -28,8 +28,9 @@ namespace viewcast {
 // What the SourceRouter knows about a neighbour.
 struct NeighborRouting {
   bool is_routing = false;  // Both sites route their own upper layers.
-  bool is_in_use = false;   // A routed tree depends on the two hearing each other.
+  bool is_in_use = false;   // A routed tree depends on packets in both directions.
   float price = 0;          // The value per Mbit/s that routed tracks lose to a copy from the neighbour.
+  BitRate viewer_rate;      // Of the routed copies that this site sends to the neighbour, without those for edges only.
 };
 
 struct Neighbor {
@@ -105,6 +106,11 @@ struct SiteState {
     return deadline - get_clock_margin(source) - forest_parameters::kPlayoutMargin;
   }
 
+  // The auction's copies are served before routed ones, except those that serve only edges.
+  [[nodiscard]] bool yields_to_routed_copies(const SubtreeDemand& demand) const {
+    return routes_for_viewers && !demand.is_speculative && demand.value < kMaxEdgeValue;
+  }
+
   ForestConfig config;
   std::unique_ptr<TreePolicy> policy = std::make_unique<TreePolicy>();
 
@@ -112,7 +118,8 @@ struct SiteState {
   std::map<SiteId, Duration> source_clock_margins;  // They replace clock_margin.
   std::map<SiteId, Duration> delay_errors;          // As in Forest::set_delay_errors.
   bool is_uplink_offered = true;
-  bool is_throttled = false;  // These two are the arguments of Forest::set_cpu_shortage.
+  bool routes_for_viewers = false;  // As SourceRouter::routes_for_viewers.
+  bool is_throttled = false;        // These two are the arguments of Forest::set_cpu_shortage.
   Duration timeout_allowance{};
   BitRate uplink_capacity;
   BitRate downlink_capacity;

@@ -47,6 +47,7 @@ void Subscription::complete_move() {
   VIEWCAST_ASSERT(replacement_.has_value());
   replacement_->max_bid = kInfiniteCost;
   replacement_->bid_factor = 1;
+  replacement_->request.is_speed_move = false;
   join(std::move(*replacement_));
 }
 

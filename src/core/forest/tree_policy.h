@@ -28,7 +28,4 @@ class TreePolicy {
   virtual void reset_neighbor(SiteId /*neighbor*/) {}
 };
 
-// The policy of site.config; baselines/policies.cpp defines it.
-std::unique_ptr<TreePolicy> make_tree_policy(const SiteState& site, ForestListener& listener);
-
 }  // namespace viewcast

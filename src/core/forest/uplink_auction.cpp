@@ -44,7 +44,11 @@ void UplinkAuction::admit_requests(TimePoint now) {
   pooled_bids_.update_bids(site_, now);
   Budget* const uplink_budget = site_.uplink.reset_budget(site_.uplink_capacity);
   for (auto& [track, node] : site_.nodes) collect_claims(node, uplink_budget);
-  admit_claims(claims_);
+  const auto yielding_claims = std::ranges::stable_partition(claims_, [this](const Claim& claim) {
+    return !site_.yields_to_routed_copies(copies_[claim.index].request->request.demand);
+  });
+  admit_claims({claims_.begin(), yielding_claims.begin()});
+  if (!yielding_claims.empty()) admit_yielding_claims(yielding_claims, *uplink_budget);
   for (const Claim& claim : claims_) apply_result(now, claim);
   site_.uplink.finish_round(now);
   for (const SiteId child : std::views::keys(link_budgets_)) site_.neighbors.at(child).link.finish_round(now);
@@ -75,7 +79,8 @@ void UplinkAuction::collect_claims(TreeNode& node, Budget* uplink_budget) {
                        .budgets = {uplink_budget, link_budget},
                        .was_admitted = child.is_carried,
                        .is_tentative = upstream_verdict == Verdict::kRefused ||
-                                       (upstream_verdict == Verdict::kPending && !child.is_carried)});
+                                       (upstream_verdict == Verdict::kPending && !child.is_carried),
+                       .is_optional = request.is_speed_move});
     copies_.push_back({&node, &child, &neighbor});
   }
   const std::span claims = std::span(claims_).subspan(first_index);
@@ -95,6 +100,23 @@ void UplinkAuction::raise_first_copy(const TreeNode& node, std::span<Claim> clai
       get_density(std::max(first_child.request.upstream_bid, pooled_bids_.get_bid(node.track)), node.descriptor.rate);
 }
 
+// The routed copies count only here, because the prices and quotes are for copies that are served before them.
+void UplinkAuction::admit_yielding_claims(std::span<Claim> claims, Budget& uplink_budget) {
+  // Routed copies are planned without these claims, and need idle time for their key frames.
+  constexpr double kRoutedRateFactor = 1.08;
+  const auto add_routed_rates = [&](double sign) {
+    for (const auto& [id, neighbor] : site_.neighbors) {
+      const BitRate rate = neighbor.routing.viewer_rate * (sign * kRoutedRateFactor * neighbor.path.wire_overhead);
+      uplink_budget.admitted_rate += rate;
+      if (link_budgets_.contains(id)) link_budgets_.at(id)->admitted_rate += rate;
+    }
+  };
+  add_routed_rates(1);
+  admit_claims(claims);
+  add_routed_rates(-1);
+  std::ranges::stable_sort(claims_, std::greater(), &Claim::density);
+}
+
 void UplinkAuction::apply_result(TimePoint now, const Claim& claim) {
   const auto& [node, request, neighbor] = copies_[claim.index];
   request->has_waited = request->has_waited || request->full_resource.cause != RefusalCause::kNone;
@@ -103,6 +125,7 @@ void UplinkAuction::apply_result(TimePoint now, const Claim& claim) {
   if (!request->is_carried) request->grant_time = now;
   request->is_carried = claim.full_budget == nullptr && !claim.is_tentative;
   VIEWCAST_ASSERT(request->is_carried ? request->is_admitted() : request->verdict != Verdict::kGranted);
+  if (site_.yields_to_routed_copies(request->request.demand)) return;  // Its refusal is no sign of a full auction.
   site_.uplink.record_claim(claim);
   neighbor->link.record_claim(claim);
 }

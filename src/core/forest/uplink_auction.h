@@ -3,6 +3,8 @@
 // Every update admits the requests by bid per bit, so a higher bid always displaces a lower one. One copy of each track
 // counts with its upstream_bid, because the lower bids of the others may rely on it as their next parent. At the
 // source, that copy has at least the pooled bid.
+//
+// Copies that serve only edges come last, and get what the routed copies for viewers leave too.
 #pragma once
 
 #include "core/forest/pooled_bids.h"
@@ -32,6 +34,7 @@ class UplinkAuction {
 
   void collect_claims(TreeNode& node, Budget* uplink_budget);
   void raise_first_copy(const TreeNode& node, std::span<Claim> claims);
+  void admit_yielding_claims(std::span<Claim> claims, Budget& uplink_budget);
   void apply_result(TimePoint now, const Claim& claim);
   void collect_supplies();
   [[nodiscard]] float get_answer_cost(const Claim& claim) const;

@@ -139,7 +139,7 @@ void CameraService::report_camera(TimePoint now, uint16_t camera_index) {
         (state.publish_delay > get_publish_delay_limit(context_.config.deadline, context_.frame_period) &&
          now > std::max(camera.last_frame_time, camera.wait_start_time) + context_.frame_period + kPublishingTimeout);
     if (report.is_publishing && is_late) report.late_publish_delay = state.publish_delay;
-    report.is_stalled = !report.is_publishing && state.is_capturing && is_heard(session->first);
+    report.is_stalled = !report.is_publishing && state.is_capturing && has_recent_packet(session->first);
     report.is_publishing |= report.is_stalled;
   }
   if (const auto layer = std::ranges::find(advice, false, &LayerAdvice::is_requested); layer != advice.end()) {
@@ -152,7 +152,7 @@ uint16_t CameraService::get_camera_index(PeerId peer) const {
   return context_.peers.at(peer).get_stream().camera_index;
 }
 
-bool CameraService::is_heard(PeerId peer) const {
+bool CameraService::has_recent_packet(PeerId peer) const {
   return read_time_ < context_.transport.get_last_receive_time(peer) + kHeartbeatTimeout;
 }
 
@@ -161,7 +161,7 @@ bool CameraService::has_recent_frame(TimePoint now, const Camera& camera) const 
 }
 
 bool CameraService::is_publishing(const Session& session) const {
-  return session.second.is_publishing && is_heard(session.first);
+  return session.second.is_publishing && has_recent_packet(session.first);
 }
 
 TimePoint CameraService::get_start_time(const Session& session) const {
@@ -252,7 +252,7 @@ std::vector<RigPhase> CameraService::get_rigs(TimePoint now) const {
   std::vector<RigPhase> rigs;
   for (const Camera& camera : std::views::values(cameras_)) {
     const Session* session = find_current_session(camera);
-    if (session == nullptr || session->second.sensor_period_s <= 0 || !is_heard(session->first)) continue;
+    if (session == nullptr || session->second.sensor_period_s <= 0 || !has_recent_packet(session->first)) continue;
     const auto& [peer, state] = *session;
     rigs.push_back({.offset = context_.transport.to_local_time(peer, state.exposure_time) - now,
                     .period_s = state.sensor_period_s});

@@ -1,8 +1,8 @@
 // The cameras of the own site: their sessions, what they declare, and how well they keep to the capture grid.
 //
 // The Forest reports a camera without frames as offline, unless it counts as publishing. It does for as long as the
-// frames may be missing for another reason: the camera is heard and says that it publishes, or this gateway has been
-// stalled and may not have read what the camera sent.
+// frames may be missing for another reason: the camera is reachable and says that it publishes, or this gateway has
+// been stalled and may not have read what the camera sent.
 //
 // Of two publishers with one credential, the one that started later is the camera. Each gateway derives this from their
 // states, so the choice survives a failover, and does not depend on the order in which they connect.
@@ -78,7 +78,7 @@ class CameraService {
   // A camera without a pose is expected until its credential is revoked.
   void remove_revoked_cameras();
   [[nodiscard]] uint16_t get_camera_index(PeerId peer) const;
-  [[nodiscard]] bool is_heard(PeerId peer) const;
+  [[nodiscard]] bool has_recent_packet(PeerId peer) const;
   [[nodiscard]] bool has_recent_frame(TimePoint now, const Camera& camera) const;
   [[nodiscard]] bool is_publishing(const Session& session) const;
   [[nodiscard]] TimePoint get_start_time(const Session& session) const;

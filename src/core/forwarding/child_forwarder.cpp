@@ -127,11 +127,17 @@ void ChildForwarder::send_frame(TimePoint now, const FramePointer& frame, const 
     context_.transport.send_frame(now, standby, frame, options);
 }
 
-// A parent resends only what the predecessor missed; a camera resends its whole cache.
+// A parent resends only what the predecessor missed; a camera resends its whole cache. The first period of that
+// had left the predecessor unless its uplink was full. Repeating it delays every later frame, so it is repeated only
+// for tracks whose loss would cost more than one frame's upper layer.
 bool ChildForwarder::is_forwarded_here(const Frame& frame) const {
   const FrameInfo& info = frame.get_info();
-  return info.track.site != context_.site ||
-         info.capture_time + context_.get_descriptor(info.track).publish_delay >= forwarding_start_time_;
+  if (info.track.site != context_.site) return true;
+  const bool is_repeated_in_full =
+      info.track.layer == 0 ||
+      std::ranges::any_of(context_.forest->get_layers(info.track.get_stream()), &TrackDescriptor::is_inter_coded);
+  return info.capture_time + context_.get_descriptor(info.track).publish_delay >=
+         forwarding_start_time_ + (is_repeated_in_full ? 0us : context_.frame_period);
 }
 
 }  // namespace viewcast

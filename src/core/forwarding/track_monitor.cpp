@@ -30,6 +30,7 @@ bool TrackMonitor::record_completed_frame(TimePoint now, const FrameInfo& info) 
   TrackHistory& history = entry->second;
   std::ranges::rotate(history.arrival_delays, history.arrival_delays.begin() + 1);
   history.arrival_delays.back() = now - info.capture_time;
+  history.clock_error = info.clock_error;
   if (continued_tracks_.erase(info.track) > 0) {
     for (uint32_t age = DecodeChain::kWindowSize / 2; age > 0; --age)
       history.chain.add_frame(info.frame_number - age, true);

@@ -24,6 +24,7 @@ struct TrackHistory {
   // Of the complete frames.
   DecodeChain chain;
   std::array<Duration, 4> arrival_delays{};  // From capture, of the last frames.
+  Duration clock_error{};                    // Of the last frame's capture time.
 };
 
 class TrackMonitor {

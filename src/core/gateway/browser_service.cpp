@@ -18,6 +18,8 @@ constexpr double kBrowserWireOverhead = 1.06;
 constexpr uint32_t kClockId = 1;
 // Two and a half polls.
 constexpr Duration kHeartbeatLifetime = 250ms;
+// Covers the remaining round trips of a handshake that has waited.
+constexpr Duration kDeferralLifetime = 500ms;
 constexpr size_t kMaxSharedStreamCount = 256;
 
 float to_weight(int64_t summed_weight) {
@@ -183,6 +185,10 @@ void BrowserService::set_sessions(const std::vector<SessionStatus>& sessions) {
     statuses_.push_back(make_viewer_status(session, context_.config.sync_scope));
     has_studio_browser_ |= !session.config.is_guest && !session.is_paused;
   }
+}
+
+void BrowserService::record_deferral(TimePoint now) {
+  context_.browser_deferral_end_time = now + kDeferralLifetime;
 }
 
 void BrowserService::mark_stream_changed(StreamId stream) {

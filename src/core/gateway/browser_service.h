@@ -40,6 +40,8 @@ class BrowserService final : InProcessPeers {
   void receive_report(TimePoint now, const LastHopReport& report);
   // Call it about every 100 ms.
   void set_statistics(const LastHopStatistics& statistics) { statistics_ = statistics; }
+  // Call it about every 100 ms while a lack of CPU time delays or refuses new sessions.
+  void record_deferral(TimePoint now);
   // Call it about every 500 ms. `sessions` may be a part of all.
   void set_sessions(const std::vector<SessionStatus>& sessions);
 

@@ -66,7 +66,7 @@ void EdgeService::receive_keyframe_request(TimePoint now, PeerId peer, const Key
 }
 
 void EdgeService::update_demand(TimePoint now) {
-  if (isolation_timer_.poll_expiry(now)) is_isolated_ = !hears_other_site(now);
+  if (isolation_timer_.poll_expiry(now)) is_isolated_ = !receives_other_site(now);
   const bool is_studio = !context_.config.layout.cameras.empty();
   const bool has_new_demand =
       feed_.update_children(now, {.offer = {.is_available = true,
@@ -91,7 +91,7 @@ TimePoint EdgeService::update_edges(TimePoint now) {
   return next_time;
 }
 
-bool EdgeService::hears_other_site(TimePoint now) const {
+bool EdgeService::receives_other_site(TimePoint now) const {
   return std::ranges::any_of(context_.peers, [&](const auto& entry) {
     return entry.second.kind == PeerKind::kRemoteGateway &&
            now < context_.transport.get_last_receive_time(entry.first) + kIsolationTimeout;

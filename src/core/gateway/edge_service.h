@@ -38,7 +38,7 @@ class EdgeService : private FeedSource {
   [[nodiscard]] FeedUplink measure_uplink() const override;
 
   void receive_keyframe_request(TimePoint now, PeerId peer, const KeyframeRequest& request);
-  [[nodiscard]] bool hears_other_site(TimePoint now) const;
+  [[nodiscard]] bool receives_other_site(TimePoint now) const;
 
   GatewayContext& context_;
   const ViewerService& viewers_;

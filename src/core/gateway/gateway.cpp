@@ -414,6 +414,10 @@ void Gateway::record_cpu_load(const CpuLoad& load) {
   parts.failover.set_overloaded(parts.viewers.is_overloaded());
 }
 
+void Gateway::set_cpu_quota_period(Duration period) {
+  implementation_->parts_.failover.set_cpu_quota_period(period);
+}
+
 void Gateway::request_stop(TimePoint now) {
   implementation_->parts_.failover.request_stop(now);
 }

@@ -55,6 +55,8 @@ class Gateway final : public Endpoint {
   void record_reference_reading(const ReferenceReading& reading);
   // Call it every kLoadInterval.
   void record_cpu_load(const CpuLoad& load);
+  // As SiblingState::cpu_quota_period.
+  void set_cpu_quota_period(Duration period);
   // A reading implies TimeSourceState::kPresent.
   void set_time_source_state(TimeSourceState state);
 

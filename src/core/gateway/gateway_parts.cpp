@@ -118,8 +118,12 @@ GatewayStatus collect_status(TimePoint now, const GatewayContext& context, const
                        .address_problems = context.config.address_problems,
                        .uplink_limit = context.config.uplink_limit.value_or(BitRate())};
   std::ranges::copy(parts.browsers.get_statuses(), std::back_inserter(status.viewers));
-  for (ViewerStatus& viewer : status.viewers)
-    std::erase_if(viewer.data_tracks, [&](const DataTrackId& track) { return !parts.data_tracks.has_route(track); });
+  for (ViewerStatus& viewer : status.viewers) {
+    std::erase_if(viewer.data_tracks, [&](const DataTrackId& track) {
+      return !parts.data_tracks.has_route(track) ||
+             (viewer.is_outside && track.site == context.site && context.access->is_track_withheld(track.name));
+    });
+  }
   add_absent_sites(status, context.config, parts.membership);
   for (const uint16_t camera_index : context.expected_camera_indexes) add_missing_camera(status, camera_index);
   add_air_state(status, parts.air_switch);

@@ -38,7 +38,7 @@ class GridService {
   // Advertises the site's rigs, and moves the window if they or others need it. Precedes advance.
   void follow_rigs(TimePoint now, const CameraService& cameras);
 
-  // Whether another site or a running sibling has been heard, or the wait for them has ended.
+  // Whether another site or a running sibling has sent a packet, or the wait for them has ended.
   [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
   [[nodiscard]] Duration get_tick_offset(TimePoint time) const {
     return time - window_.get_ticks(get_points(time)).find_nearest_tick(time);

@@ -24,12 +24,18 @@ void Lifecycle::advance(TimePoint now) {
   context_.is_draining = parts_.failover.has_handed_over();
   if (role != context_.role) change_role(now, role);
   // A draining gateway measures no reachability, so it keeps its last result.
-  const bool is_isolated_rival = context_.is_draining ? is_isolated_rival_ : parts_.failover.is_isolated_rival(now);
+  const bool is_isolated_claimant =
+      context_.is_draining ? is_isolated_claimant_ : parts_.failover.is_isolated_claimant(now);
   const ReachedClientCounts previous_counts = isolated_counts_;
   if (!context_.is_draining)
-    isolated_counts_ = is_isolated_rival ? parts_.failover.count_reached_clients() : ReachedClientCounts();
-  if (std::exchange(is_isolated_rival_, is_isolated_rival) != is_isolated_rival || isolated_counts_ != previous_counts)
+    isolated_counts_ = is_isolated_claimant ? parts_.failover.count_reached_clients() : ReachedClientCounts();
+  if (std::exchange(is_isolated_claimant_, is_isolated_claimant) != is_isolated_claimant ||
+      isolated_counts_ != previous_counts)
     send_role_to_clients(now);
+  const bool is_sibling_deferring = parts_.failover.is_active_sibling_deferring_browsers();
+  if (std::exchange(is_sibling_deferring_, is_sibling_deferring) != is_sibling_deferring &&
+      context_.peers.contains(BrowserService::kInsidePeer))
+    send_role(now, BrowserService::kInsidePeer);
   check_invariants();
   if (parts_.failover.is_drained(now)) return stop_gateway(now);
   if (parts_.failover.take_site_departure()) parts_.membership.leave_space(now);
@@ -61,9 +67,12 @@ void Lifecycle::send_role(TimePoint now, PeerId peer) {
   const Peer& entry = context_.peers.at(peer);
   if (entry.kind == PeerKind::kRemoteGateway) context_.send_state(now, peer, Topic::kGatewayRole, context_.role);
   if (!entry.is_client() || !context_.is_open_to_clients) return;
-  ClientGatewayRole claim{.role = context_.role, .isolated_counts = isolated_counts_};
-  // Only the clients may hear both rivals. With term 0, they follow this one only if they hear no other.
-  if (is_isolated_rival_) claim.isolated_term = std::exchange(claim.role.term, 0);
+  ClientGatewayRole claim{.role = context_.role,
+                          .isolated_counts = isolated_counts_,
+                          .is_sibling_deferring = is_sibling_deferring_ && peer == BrowserService::kInsidePeer};
+  // Only the clients may receive from both active gateways. With term 0, they follow this one only if they receive from
+  // no other.
+  if (is_isolated_claimant_) claim.isolated_term = std::exchange(claim.role.term, 0);
   context_.send_state(now, peer, Topic::kGatewayRole, claim);
 }
 
@@ -85,6 +94,7 @@ void Lifecycle::start_forest(TimePoint now) {
                    .deadline = context_.config.deadline,
                    .frame_period = context_.frame_period,
                    .policy = context_.config.policy,
+                   .baseline_factory = context_.config.baseline_factory,
                    .seed = random_.draw_bits(),
                    .first_offline_time = start_time_.value_or(now) + CameraService::kConnectionTime},
       forest_listener_);

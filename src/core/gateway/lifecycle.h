@@ -39,8 +39,9 @@ class Lifecycle {
   Random& random_;
   std::optional<TimePoint> start_time_;
   uint64_t takeover_count_ = 0;
-  bool is_isolated_rival_ = false;
-  ReachedClientCounts isolated_counts_;  // Zero unless is_isolated_rival_.
+  bool is_isolated_claimant_ = false;
+  ReachedClientCounts isolated_counts_;  // Zero unless is_isolated_claimant_.
+  bool is_sibling_deferring_ = false;    // As last sent to the browsers.
   bool is_stopped_ = false;
 };
 

@@ -81,7 +81,7 @@ void Membership::remove_peer(PeerId peer) {
 
 void Membership::receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes) {
   if (topic == Topic::kSiteRecord) {
-    if (!is_rival_departure(peer, bytes)) merge_record(bytes);
+    if (!is_claimant_departure(peer, bytes)) merge_record(bytes);
   } else if (topic == Topic::kDirectoryDigest) {
     if (const auto digest = context_.parse_message<DirectoryDigest>(bytes)) digests_[peer] = {.hash = digest->hash};
     is_pull_due_ = true;
@@ -99,8 +99,9 @@ void Membership::receive_message(TimePoint now, PeerId peer, Topic topic, ByteSp
   }
 }
 
-// A stopping gateway that hears no sibling announces that its site leaves, even if that sibling serves the link.
-bool Membership::is_rival_departure(PeerId peer, ByteSpan record_bytes) const {
+// A stopping gateway that receives from no sibling announces that its site leaves, even if that sibling serves the
+// link.
+bool Membership::is_claimant_departure(PeerId peer, ByteSpan record_bytes) const {
   if (partners_.contains(peer)) return false;
   const auto record = decode_message<SiteRecord>(record_bytes);
   const SiteId site = context_.peers.at(peer).site;
@@ -197,7 +198,9 @@ void Membership::send_layouts(TimePoint now) {
   for (auto& [peer, has_current_layout] : layout_viewers_) {
     if (std::exchange(has_current_layout, true)) continue;
     const bool is_limited = !context_.peers.at(peer).identity.limits.site_names.empty();
-    const auto is_permitted = std::bind_front(&AccessControl::is_permitted, context_.access, peer);
+    const auto is_permitted = [this, viewer = peer](SiteId site) {
+      return context_.access->is_permitted(viewer, site);
+    };
     context_.transport.set_state(now, peer, Topic::kSpaceLayout,
                                  is_limited ? encode_space_layout(directory_, is_permitted) : layout, false);
   }

@@ -68,7 +68,7 @@ class Membership {
     TimePoint timeout_time = kDistantPast;
   };
 
-  [[nodiscard]] bool is_rival_departure(PeerId peer, ByteSpan record_bytes) const;
+  [[nodiscard]] bool is_claimant_departure(PeerId peer, ByteSpan record_bytes) const;
   void merge_record(ByteSpan bytes);
   void receive_response(PeerId peer, const DirectoryResponse& response);
   void mark_absorbed(uint64_t hash);

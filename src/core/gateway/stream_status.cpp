@@ -16,7 +16,7 @@ bool lacks_bandwidth(const TrackStatus& status) {
 }
 
 // The refusal if the camera and the fastest route alone exceed the viewer's deadline, or leave less than the clock
-// margin. No capacity can end it.
+// margin and the route's hysteresis. No capacity is known to end it.
 std::optional<TrackStatus> find_excess_delay(SiteId source, const SiteLayer& layer, const ViewerConstraints& viewer) {
   // A camera that drops its late frames has no descriptor, and its gateway's refusal states the delay.
   const RefusalDetail& detail = layer.status.detail;
@@ -24,10 +24,12 @@ std::optional<TrackStatus> find_excess_delay(SiteId source, const SiteLayer& lay
                                           detail.cause == RefusalCause::kSlowCamera ? detail.delay : Duration());
   const Duration deadline = viewer.deadline.value_or(viewer.space_deadline);
   if (const Duration slack = deadline - publish_delay - layer.route_delay; slack >= 0us) {
-    if (!lacks_bandwidth(layer.status) || layer.clock_margin <= slack) return std::nullopt;
+    if (!lacks_bandwidth(layer.status) || layer.clock_margin + forest_parameters::kRouteDelayHysteresis <= slack)
+      return std::nullopt;
     // The margin is an upper limit, so the viewer judges the frames that still flow.
     return TrackStatus{layer.status.state == StreamState::kFlowing ? StreamState::kFlowing : StreamState::kUnreachable,
-                       RefusalDetail::make_clock_error(source, layer.clock_margin)};
+                       layer.clock_margin > slack ? RefusalDetail::make_clock_error(source, layer.clock_margin)
+                                                  : RefusalDetail::make_no_frames(source, viewer.site, 0s)};
   }
   // A recent increase is either a longer route or the queue of a full line, so it proves neither cause.
   const Duration proved_delay = layer.route_delay - layer.route_delay_increase;
@@ -64,7 +66,7 @@ TrackStatus restrict_to_viewer(TrackId track, const SiteLayer& layer, const View
     return {is_admitted ? excess_delay->state : StreamState::kUnreachable, excess_delay->detail};
   if (is_refusal(layer.status.state)) return layer.status;
   if (viewer.deadline && layer.arrival_delay > *viewer.deadline) {
-    const Duration delay = std::chrono::ceil<ReportedDelay>(layer.arrival_delay);
+    const Duration delay = std::chrono::ceil<ReportedDelay>(layer.arrival_delay + layer.arrival_delay_error);
     return excess_delay.value_or(TrackStatus{
         StreamState::kUnreachable, RefusalDetail::make_late_frames(track.site, viewer.site, delay, *viewer.deadline)});
   }

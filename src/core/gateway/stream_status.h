@@ -14,6 +14,7 @@ struct SiteLayer {
   TrackStatus status;
   const TrackDescriptor* descriptor = nullptr;  // Null until the source has described the stream.
   Duration arrival_delay{};                     // From capture, of the fastest recent frame; 0 without one.
+  Duration arrival_delay_error{};               // By how much arrival_delay may be too low.
   Duration route_delay{};                       // Of the fastest path from the source.
   Duration route_delay_increase{};              // As in Forest.
   Duration route_delay_error{};                 // As in Forest.

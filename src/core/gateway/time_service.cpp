@@ -85,7 +85,7 @@ void TimeService::update_store(TimePoint now) {
   if (!store_snapshot_ || !snapshot) return;
   const auto get_key = [](const ReferenceSnapshot& state) {
     return std::tuple(state.tracking_start_time, state.step.has_value(), state.step ? state.step->size : 0us,
-                      state.distrust_end_time.has_value());
+                      state.invalid_end_time.has_value());
   };
   if (now < store_time_ + kStoreInterval && get_key(*snapshot) == get_key(stored_snapshot_)) return;
   store_time_ = now;
@@ -125,9 +125,9 @@ void TimeService::receive_report(TimePoint now, PeerId peer, ByteSpan bytes) {
   const bool has_new_clock = !session.has_report() || !has_same_relayed_clocks(*report, session.get_report());
   mesh_.receive_report(now, peer, std::move(*report), clock_.reference);
   if (site == context_.site) return follow_sibling(peer);
-  // The reference must cover a recalled shift ahead of the first frames.
-  if (session.recall_reference_shift(clock_.reference) &&
-      !std::exchange(recipients_.at(peer).has_recalled_reference, true))
+  // The reference must cover a restored shift ahead of the first frames.
+  if (session.restore_reference_shift(clock_.reference) &&
+      !std::exchange(recipients_.at(peer).has_restored_reference, true))
     update_timer_.expire_now();
   // So must the viewers have the bound on a new gateway's clock.
   if (has_new_clock) update_clients(now, false);
@@ -145,7 +145,7 @@ void TimeService::follow_sibling(PeerId sibling) {
   const ClockSession& session = mesh_.get_session(sibling);
   const uint16_t gateway_index = context_.peers.at(sibling).identity.index;
   const std::optional<ReferenceSnapshot> snapshot = session.translate_snapshot();
-  if (!snapshot || !session.get_report().reference.is_trusted()) return tracker_.distrust_sibling(gateway_index);
+  if (!snapshot || !session.get_report().reference.is_trusted()) return tracker_.invalidate_sibling(gateway_index);
   const bool is_first_snapshot = !std::exchange(recipients_.at(sibling).has_sent_snapshot, true);
   tracker_.record_sibling(gateway_index, *snapshot, is_first_snapshot);
   if (is_first_snapshot) update_timer_.expire_now();
@@ -178,13 +178,12 @@ PauseEvidence TimeService::collect_pause_evidence(TimePoint now, bool includes_s
     if (const auto suspected = clock->get_suspected_step(); includes_suspected_steps && suspected)
       step = add_clock_steps(step, {.time = suspected->time, .size = std::max(0us, suspected->size)});
     if (step.size > 0us) (is_local ? evidence.local_steps : evidence.remote_steps).push_back(step);
-    if (is_local) continue;
-    if (step.size > 0us && (steps.unexplained.size > 0us || clock->is_suspected_step_matched()))
-      stepped_sites.insert(entry.site);
-    if (step.size > 0us || now >= steps.start_time + kMaxClockStepAge) sites.insert(entry.site);
-    if (step.size > 0us) time_before_pause = std::min({time_before_pause, step.time, clock->get_time_before_step()});
+    if (is_local || step.size <= 0us) continue;
+    if (steps.unexplained.size > 0us || clock->is_suspected_step_matched()) stepped_sites.insert(entry.site);
+    sites.insert(entry.site);
+    time_before_pause = std::min({time_before_pause, step.time, clock->get_time_before_step()});
   }
-  // A young session also shows a pause that began after it could detect steps.
+  // A session without a step refutes only a pause that began after it could detect steps.
   for (const auto& [peer, steps] : session_steps_) {
     if (steps.detection_start_time >= time_before_pause || context_.transport.find_peer_clock(peer) == nullptr)
       continue;
@@ -232,11 +231,14 @@ void TimeService::detect_pause(TimePoint now) {
 
 bool TimeService::poll_suspected_steps(TimePoint now) {
   if (!suspected_step_timer_.poll_expiry(now)) return false;
+  const bool sends_probes = step_probe_timer_.poll_expiry(now);
   size_t count = 0;
   for (const PeerId peer : std::views::keys(recipients_)) {
     const PeerClock* clock = context_.transport.find_peer_clock(peer);
-    if (clock != nullptr && clock->get_suspected_step().value_or(ClockStep{}).size != 0us)
-      count += clock->is_suspected_step_matched() ? 2 : 1;
+    if (clock == nullptr || clock->get_suspected_step().value_or(ClockStep{}).size == 0us) continue;
+    count += clock->is_suspected_step_matched() ? 2 : 1;
+    // The few packets of an idle session may all wait for a busy process, which would refute the step.
+    if (sends_probes) context_.transport.request_acknowledgement(now, peer);
   }
   return std::exchange(suspected_step_count_, count) != count;
 }
@@ -276,8 +278,8 @@ TimeReference TimeService::get_current_reference(TimePoint now) const {
 bool TimeService::update_reference(TimePoint now) {
   const std::optional<ReferenceSnapshot>& snapshot = tracker_.get_snapshot();
   detect_pause(now);
-  if (const auto shift = mesh_.recall_reference_shift(tracker_.get_reference(now)))
-    tracker_.record_recalled_shift(now, *shift);
+  if (const auto shift = mesh_.restore_reference_shift(tracker_.get_reference(now)))
+    tracker_.record_restored_shift(now, *shift);
   StepEvidence evidence;
   if (snapshot && snapshot->step) {
     evidence = mesh_.assess_step(snapshot->source.extrapolate_to(now).make_reference(ReferenceState::kTracking),

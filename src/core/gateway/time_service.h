@@ -53,7 +53,7 @@ class TimeService {
     std::optional<ConnectedClocks> sent_clocks;
     std::optional<ConnectedClocks> received_clocks;
     bool has_sent_snapshot = false;
-    bool has_recalled_reference = false;
+    bool has_restored_reference = false;
   };
 
   // What one session has shown of pauses of the own clock.
@@ -106,6 +106,7 @@ class TimeService {
   ReferenceSnapshot stored_snapshot_;
   IntervalTimer update_timer_{kReferenceReadingInterval};
   IntervalTimer suspected_step_timer_{20ms};
+  IntervalTimer step_probe_timer_{100ms};
   size_t suspected_step_count_ = 0;
 };
 

@@ -85,7 +85,7 @@ StreamStatus ViewStatusBuilder::get_stream_status(TimePoint now, StreamId stream
     layer.route_delay = forest.get_route_delay(stream.site);
     layer.route_delay_error = forest.get_route_delay_error(stream.site);
     layer.route_delay_increase = forest.get_route_delay_increase(stream.site);
-    // A site that is heard is not down, though its path fails in one direction or a queue defers its new session.
+    // A site that is reachable is not down, though its path fails in one direction or a queue defers its new session.
     // Nor does a detour that replaces its link meanwhile show that the path is too long.
     const RefusalCause cause = layer.status.detail.cause;
     if ((cause == RefusalCause::kSiteDown ||
@@ -102,6 +102,7 @@ StreamStatus ViewStatusBuilder::get_stream_status(TimePoint now, StreamId stream
     const Duration period = layer.descriptor == nullptr ? context_.frame_period : layer.descriptor->period;
     if (history != nullptr && now < history->newest.capture_time + context_.config.deadline + (2 * period)) {
       layer.arrival_delay = std::ranges::min(history->arrival_delays);
+      layer.arrival_delay_error = history->clock_error;
     }
   }
   return make_stream_status(stream, layers,

@@ -225,7 +225,6 @@ void ViewerService::update_viewer(TimePoint now, PeerId peer, NativeViewer& view
   viewer.last_hop_capacity = context_.transport.get_path_status(peer).capacity;
   ViewStatus view{.view_id = request.view_id};
   for (size_t index = 0; context_.forest && index < viewer.streams.size(); ++index) {
-    const StreamId stream = viewer.streams[index];
     StreamStatus& status = view.streams.emplace_back(status_builder_.build_status(now, peer, viewer, request, index));
     const auto previous = std::ranges::find(viewer.statuses, status.stream, &StreamStatus::stream);
     const bool was_refused = previous != viewer.statuses.end() && is_refusal(previous->state);
@@ -280,7 +279,7 @@ std::vector<ViewerStatus> ViewerService::get_statuses(
     status.is_outside = context_.access->is_outside(peer);
     if (const auto tracks = data_tracks.find(peer); tracks != data_tracks.end()) {
       std::ranges::copy_if(tracks->second, std::back_inserter(status.data_tracks),
-                           [&](const DataTrackId& track) { return context_.access->is_permitted(peer, track.site); });
+                           [&](const DataTrackId& track) { return context_.access->is_permitted(peer, track); });
     }
     if (!viewer.request) continue;
     status.view_id = viewer.request->view_id;

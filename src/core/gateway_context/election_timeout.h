@@ -3,6 +3,7 @@
 // An overloaded machine deschedules its processes again and again. Replacing a gateway there costs the whole space a
 // round trip of frames, and its successor stalls as often. So the timeout grows with the recent stalls of the site's
 // gateways. It follows the second longest of them, because a single stall predicts no other.
+// A CPU quota stops a gateway without warning, so the timeout always covers that quota's period.
 #pragma once
 
 #include <algorithm>
@@ -32,10 +33,10 @@ class ElectionTimeout {
     stalls_ = {0us, 0us, stalls_[0], stalls_[1]};
   }
 
-  [[nodiscard]] Duration get_timeout() const {
+  [[nodiscard]] Duration get_timeout(Duration cpu_quota_period = {}) const {
     std::array stalls = stalls_;
     std::ranges::sort(stalls, std::greater());
-    return std::min(kMinTimeout + (kStallFactor * stalls[1]), kMaxTimeout);
+    return kMinTimeout + std::min(std::max(kStallFactor * stalls[1], cpu_quota_period), kMaxTimeout - kMinTimeout);
   }
 
  private:

@@ -61,6 +61,8 @@ struct GatewayConfig {
   size_t receive_buffer_size = 212'992;
   // Not in the file: in a space with more other sites than this, the gateway links to about this many.
   size_t planned_link_count = 256;
+  // Not in the file: required if `policy` is a baseline.
+  BaselineFactory baseline_factory = nullptr;
 };
 
 }  // namespace viewcast

@@ -61,6 +61,8 @@ struct GatewayContext {
   double browser_uplink_share = 0;  // The same for browsers. Written by the BrowserService.
   BitRate outside_viewer_rate;      // OutsideViewerBudget::entitled_rate. Written by the ViewerService.
   BitRate edge_reserved_rate;       // Of the uplink, which the Forest may not use either. Written by the EdgeService.
+  TimePoint browser_deferral_end_time =
+      kDistantPast;                               // As SiblingState::defers_browsers. Written by the BrowserService.
   std::vector<uint16_t> expected_camera_indexes;  // Written by Gateway::set_expected_cameras.
 
   // Whether this gateway runs the site's Forest and answers for the site.

@@ -197,11 +197,11 @@ struct GatewayStatus {
   LineCondition downlink_condition;
   std::vector<std::string> address_problems;     // As in GatewayConfig.
   std::vector<std::string> departed_site_names;  // Their last gateway stopped gracefully.
-  std::vector<std::string> unknown_site_names;   // Configured as peers, and never heard of.
+  std::vector<std::string> unknown_site_names;   // Configured as peers, and never announced.
   Duration report_age{};                         // 0 unless the status came from another gateway.
   bool is_off_air = false;                       // The whole site, with its audio and data tracks.
   Duration remote_silence{};                     // Since the last packet from any other site.
-  bool is_isolated = false;                      // Metered: the site hears none of the other sites.
+  bool is_isolated = false;                      // Metered: the site receives from none of the other sites.
   Duration isolation_duration{};                 // Metered: the total time of is_isolated.
   std::vector<std::string> lost_viewer_names;    // Metered: their sessions timed out, and they have not returned.
   HostLoad host_load;                            // Metered.

@@ -11,6 +11,9 @@ constexpr double kSaturatedLoad = 0.97;
 constexpr double kRelaxedLoad = 0.9;
 constexpr double kMinContendedQueueShare = 0.05;
 constexpr double kContendedReserve = 0.07;
+// A backlog then grows in every gateway on these cores, and one step for each sample would take seconds to drain it.
+constexpr double kMinStarvedQueueShare = 0.4;
+constexpr size_t kStarvedLevel = 3;  // Only the top two ranks keep their upper layers.
 constexpr Duration kLongTurn = 12ms;
 constexpr Duration kVeryLongTurn = 40ms;
 constexpr int kRelaxedSampleCount = 5;
@@ -53,7 +56,10 @@ void LoadShedder::record_load(const CpuLoad& load, bool is_throttled) {
   overloaded_sample_count_ = is_overloaded ? overloaded_sample_count_ + 1 : 0;
   relaxed_sample_count_ = is_relaxed && is_shedding() ? relaxed_sample_count_ + 1 : 0;
   const bool is_step_due = is_throttled && !is_shedding() && is_overloaded;
-  if (is_step_due || overloaded_sample_count_ >= kLevels.at(next_level).sample_count) {
+  if (is_throttled && load.queue_share > kMinStarvedQueueShare && level_ < kStarvedLevel) {
+    level_ = kStarvedLevel;
+    overloaded_sample_count_ = relaxed_sample_count_ = 0;
+  } else if (is_step_due || overloaded_sample_count_ >= kLevels.at(next_level).sample_count) {
     level_ = next_level;
     overloaded_sample_count_ = 0;
   } else if (relaxed_sample_count_ >= kRelaxedSampleCount) {

@@ -8,6 +8,7 @@
 //  3. relaying for other sites;
 //  4. the low ranks, except layer 0 of the top rank.
 // Steps 3 and 4 remove whole streams from views, so they need much longer turns. The steps are undone in reverse order.
+// A throttled loop that waits for a core for much of the time skips ahead to the upper layers of two ranks.
 // See journal/cpu-model.md.
 #pragma once
 

@@ -54,15 +54,15 @@ void NeighborTable::receive_message(TimePoint now, PeerId peer, Topic topic, Byt
   if (topic == Topic::kGatewayRole) {
     session.role = context_.parse_message<GatewayRole>(bytes).value_or(session.role);
     session.claim_time = now;
-    session.rival_term = 0;
+    session.conflict_term = 0;
     session.advantage_start_time = kNever;
     if (neighbor.link.peer != peer) context_.transport.set_heartbeat_interval(peer, kStandbyLinkHeartbeatInterval);
   } else if (const auto health = context_.parse_message<PathHealth>(bytes)) {
     session.peer_health = *health;
     session.health_time = now;
-    session.contest_start_time = health->reached_camera_count ? std::min(session.contest_start_time, now) : kNever;
+    session.conflict_start_time = health->reached_camera_count ? std::min(session.conflict_start_time, now) : kNever;
     if (health->is_receiving) session.is_failure_reported = false;
-    lost_rival_term_ = std::max(lost_rival_term_, health->lost_rival_term);
+    lost_claimant_term_ = std::max(lost_claimant_term_, health->lost_claimant_term);
   }
   update_link(now, site, neighbor);
 }
@@ -124,7 +124,7 @@ void NeighborTable::advance(TimePoint now) {
       context_.transport.get_downlink_capacity());
   for (auto& [site, neighbor] : neighbors_) {
     if (neighbor.link.peer != PeerId::kNone) update_link_activity(now, site, neighbor);
-    // Without a link, polling is what notices that the peer is heard again.
+    // Without a link, polling is what notices that the peer is reachable again.
     const bool is_fast = neighbor.link.peer == PeerId::kNone || neighbor.link.fast_start_time != kNever;
     if (!is_fast && now < neighbor.next_poll_time) continue;
     neighbor.next_poll_time = now + kIdlePollInterval;
@@ -133,7 +133,8 @@ void NeighborTable::advance(TimePoint now) {
   }
 }
 
-// Returns whether both sides hear each other and have room for a link, and tells the peer of any change on this side.
+// Returns whether both sides receive each other's packets and have room for a link, and tells the peer of any change on
+// this side.
 bool NeighborTable::check_path_health(TimePoint now, SiteId site, RemoteSite& neighbor, PeerId peer) {
   RemoteSession& session = neighbor.sessions.at(peer);
   const SiteLink& link = neighbor.link;
@@ -147,11 +148,11 @@ bool NeighborTable::check_path_health(TimePoint now, SiteId site, RemoteSite& ne
   const PathHealth health{.is_receiving = !context_.failure_detector.is_silent(now, peer, timeout),
                           .is_full = !is_below_link_limit && !peer_health.needs_link,
                           .needs_link = peer_health.is_full && has_few_links(),
-                          .lost_rival_term = session.rival_term,
+                          .lost_claimant_term = session.conflict_term,
                           .unreached_client_kind_count = unreached_client_kind_count_,
                           .reached_client_count = reached_client_count_,
                           .reached_camera_count = reached_camera_count_,
-                          .contested_claims = claims_.list_contested_claims(site),
+                          .conflicting_claims = claims_.list_conflicting_claims(site),
                           .superseded_claims = claims_.list_superseded_claims(peer, session),
                           .is_cpu_full = context_.is_cpu_full()};
   if (std::exchange(session.own_health, health) != health) context_.send_state(now, peer, Topic::kPathHealth, health);
@@ -160,7 +161,7 @@ bool NeighborTable::check_path_health(TimePoint now, SiteId site, RemoteSite& ne
 
 void NeighborTable::update_link(TimePoint now, SiteId site, RemoteSite& neighbor) {
   if (!context_.forest) return;
-  watch_rivals(context_, now, neighbor);
+  detect_split_brain(context_, now, neighbor);
   const PeerId peer = select_active_gateway(context_, neighbor);
   notify_unselected_gateways(context_, now, neighbor, peer);
   claims_.remove_claim(site);

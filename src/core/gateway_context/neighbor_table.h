@@ -12,7 +12,7 @@
 #include <set>
 
 #include "core/base/leaky_bucket.h"
-#include "core/gateway_context/contested_claims.h"
+#include "core/gateway_context/conflicting_claims.h"
 #include "core/gateway_context/gateway_status.h"
 
 namespace viewcast {
@@ -63,8 +63,8 @@ class NeighborTable {
   [[nodiscard]] PeerId find_active_gateway(SiteId site) const;
   // Whether the connected remote gateway `peer` claims to be active.
   [[nodiscard]] bool is_gateway_active(PeerId peer) const;
-  // The highest PathHealth::lost_rival_term that another site has reported.
-  [[nodiscard]] uint64_t get_lost_rival_term() const { return lost_rival_term_; }
+  // The highest PathHealth::lost_claimant_term that another site has reported.
+  [[nodiscard]] uint64_t get_lost_claimant_term() const { return lost_claimant_term_; }
   [[nodiscard]] std::optional<LinkStatus> get_link_status(TimePoint now, SiteId site) const;
   // Whether `site` reports that it has selected another active gateway of this site.
   [[nodiscard]] bool is_following_sibling(SiteId site) const;
@@ -93,12 +93,12 @@ class NeighborTable {
   GatewayContext& context_;
   NeighborListener& listener_;
   RemoteSiteMap neighbors_;
-  ContestedClaims claims_{context_, neighbors_};
+  ConflictingClaims claims_{context_, neighbors_};
   std::map<SiteId, PathSeed> path_seeds_;  // They outlast the sessions, which a long pause ends.
   std::set<SiteId> dialed_sites_;
   size_t link_count_ = 0;
   bool declines_takeover_ = false;
-  uint64_t lost_rival_term_ = 0;
+  uint64_t lost_claimant_term_ = 0;
   uint8_t unreached_client_kind_count_ = 0;
   std::optional<uint32_t> reached_client_count_;
   std::optional<uint32_t> reached_camera_count_;

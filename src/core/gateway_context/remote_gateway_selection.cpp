@@ -42,7 +42,7 @@ PeerId select_active_gateway(const GatewayContext& context, const RemoteSite& ne
   return best_peer;
 }
 
-void watch_rivals(GatewayContext& context, TimePoint now, RemoteSite& neighbor) {
+void detect_split_brain(GatewayContext& context, TimePoint now, RemoteSite& neighbor) {
   const PeerId followed_peer = select_active_gateway(context, neighbor);
   if (followed_peer == PeerId::kNone) return;
   RemoteSession& followed = neighbor.sessions.at(followed_peer);
@@ -50,29 +50,30 @@ void watch_rivals(GatewayContext& context, TimePoint now, RemoteSite& neighbor) 
   const bool is_fast =
       link.peer == followed_peer && now > link.fast_start_time + kLinkMoveTimeout && now < link.fast_end_time;
   const bool is_ping_due = now >= neighbor.next_ping_time;
-  for (auto& [peer, rival] : neighbor.sessions) {
-    if (peer == followed_peer || !rival.role.is_active) continue;
-    rival.rival_term = std::max({rival.rival_term, rival.role.term, followed.role.term});
+  for (auto& [peer, claimant] : neighbor.sessions) {
+    if (peer == followed_peer || !claimant.role.is_active) continue;
+    claimant.conflict_term = std::max({claimant.conflict_term, claimant.role.term, followed.role.term});
     const TimePoint receive_time = context.transport.get_last_receive_time(peer);
     if (receive_time < followed.claim_time || context.failure_detector.is_silent(now, peer, kIdleLinkTimeout)) continue;
     const TimePoint silence_start_time = context.transport.get_last_receive_time(followed_peer);
-    if (receive_time > silence_start_time + (is_fast ? kLinkMoveTimeout : kIdleLinkTimeout)) rival.claim_time = now;
-    rival.advantage_start_time = has_higher_client_count(rival.peer_health, followed.peer_health)
-                                     ? std::min(rival.advantage_start_time, now)
-                                     : kNever;
-    const TimePoint confirmation_time = rival.advantage_start_time + kClientCountConfirmationTime;
+    if (receive_time > silence_start_time + (is_fast ? kLinkMoveTimeout : kIdleLinkTimeout)) claimant.claim_time = now;
+    claimant.advantage_start_time = has_higher_client_count(claimant.peer_health, followed.peer_health)
+                                        ? std::min(claimant.advantage_start_time, now)
+                                        : kNever;
+    const TimePoint confirmation_time = claimant.advantage_start_time + kClientCountConfirmationTime;
     if (now < confirmation_time) neighbor.next_poll_time = std::min(neighbor.next_poll_time, confirmation_time);
-    const bool reaches_more_clients = now >= confirmation_time || rival.peer_health.unreached_client_kind_count <
+    const bool reaches_more_clients = now >= confirmation_time || claimant.peer_health.unreached_client_kind_count <
                                                                       followed.peer_health.unreached_client_kind_count;
-    // Reported once for each failure, since two sites that each lack a different rival would raise the terms forever.
-    const bool is_only_receiver = !followed.peer_health.is_receiving && rival.peer_health.is_receiving &&
+    // Reported once for each failure, since two sites that each lack a different claimant would raise the terms
+    // forever.
+    const bool is_only_receiver = !followed.peer_health.is_receiving && claimant.peer_health.is_receiving &&
                                   context.transport.get_acknowledged_send_time(peer) >
                                       context.transport.get_acknowledged_send_time(followed_peer) + kLinkMoveTimeout &&
                                   !std::exchange(followed.is_failure_reported, true);
     if ((reaches_more_clients || is_only_receiver) &&
-        std::exchange(rival.own_health.lost_rival_term, rival.rival_term) != rival.rival_term)
-      context.send_state(now, peer, Topic::kPathHealth, rival.own_health);
-    // The pings also keep the rival's own link up, so that it is ready to serve.
+        std::exchange(claimant.own_health.lost_claimant_term, claimant.conflict_term) != claimant.conflict_term)
+      context.send_state(now, peer, Topic::kPathHealth, claimant.own_health);
+    // The pings also keep the claimant's own link up, so that it is ready to serve.
     if (is_ping_due && link.fast_start_time != kNever) ping_gateway(context, now, neighbor, peer);
   }
 }

@@ -16,13 +16,13 @@ constexpr bool outranks_claim(const GatewayRole& role, uint16_t index, const Gat
 struct RemoteSession {
   uint16_t gateway_index = 0;
   GatewayRole role;
-  TimePoint claim_time;     // When `role` arrived, or outlasted the gateway that was followed in its stead.
-  uint64_t rival_term = 0;  // Unless 0, another claim was followed during this one. It is the higher of their terms.
-  TimePoint advantage_start_time = kNever;  // Since when this rival reaches more clients than the followed gateway.
+  TimePoint claim_time;        // When `role` arrived, or outlasted the gateway that was followed in its stead.
+  uint64_t conflict_term = 0;  // Unless 0, another claim was followed during this one. It is the higher of their terms.
+  TimePoint advantage_start_time = kNever;  // Since when this claimant reaches more clients than the followed gateway.
   PathHealth peer_health;
-  TimePoint health_time = kDistantPast;   // When peer_health arrived.
-  TimePoint contest_start_time = kNever;  // Since when peer_health has had reached_camera_count.
-  bool is_failure_reported = false;       // To a rival, since peer_health.is_receiving became false.
+  TimePoint health_time = kDistantPast;    // When peer_health arrived.
+  TimePoint conflict_start_time = kNever;  // Since when peer_health has had reached_camera_count.
+  bool is_failure_reported = false;        // To a claimant, since peer_health.is_receiving became false.
   PathHealth own_health;
   std::map<Topic, ForestEnvelope> forest_messages;
   TimePoint envelope_time = kDistantPast;  // When the newest of them arrived.

@@ -1,6 +1,7 @@
 // Routes the inputs and the sessions' messages to the parts, and keeps the sessions' timers.
 #include "core/last_hop/last_hop.h"
 
+#include <cmath>
 #include <queue>
 
 #include "core/base/error.h"
@@ -22,6 +23,13 @@ constexpr Duration kStallTimeout = 500ms;
 constexpr Duration kMinStandbyDuration = 1500ms;
 // When CPU time runs out after a burst of newcomers, those of this age are ended before others lose a stream.
 constexpr Duration kNewcomerDuration = 10s;
+// Of the viewers, for each reduction of the CpuBudget. Ending a session takes CPU time too, so it shows its gain late.
+constexpr double kMaxEndedShare = 0.05;
+// A budget of this multiple of layer 0 admits all of it.
+constexpr double kBaseRateMargin = 1.04;
+// Most of a session's CPU time does not depend on its rate. So a busy loop refuses newcomers while its budget still has
+// this multiple of layer 0, and the upper layers that remain absorb the variation of the load.
+constexpr double kCpuReserveFactor = 2;
 
 }  // namespace
 
@@ -136,16 +144,17 @@ class LastHop::Implementation {
       egress = {*budget_.egress_rate - totals_.outside_packet_rate,
                 budget_.base_egress_rate - totals_.outside_packet_rate};
     }
+    end_excess_newcomers(now);
     const std::optional<BitRate> cpu_rate = cpu_.get_rate();
     views_.apply_budgets(session_list_, egress, cpu_rate ? std::optional(SharedBudget{*cpu_rate}) : std::nullopt);
-    end_excess_newcomers(now);
   }
 
   void end_excess_newcomers(TimePoint now) {
     const std::optional<BitRate> budget = cpu_.get_rate();
-    const BitRate base_rate = views_.get_cpu_limit().get_base_rate();
+    const BitRate base_rate = views_.get_cpu_limit().get_base_rate() * kBaseRateMargin;
     if (!budget || !cpu_.is_saturated() || base_rate <= *budget) return;
-    auto excess_count = static_cast<size_t>(static_cast<double>(totals_.viewing_count) * (1 - (*budget / base_rate)));
+    const double excess_share = std::min(1 - (*budget / base_rate), kMaxEndedShare);
+    auto excess_count = static_cast<size_t>(std::ceil(static_cast<double>(totals_.viewing_count) * excess_share));
     // session_list_ is in order of arrival.
     for (auto entry = session_list_.rbegin(); entry != session_list_.rend() && excess_count > 0; ++entry) {
       ViewerSession& session = **entry;
@@ -155,6 +164,7 @@ class LastHop::Implementation {
       ++context_.statistics.refused_session_count;
       end_session(session, SessionEndReason::kCpuFull);
     }
+    if (excess_count == 0) cpu_.set_rate(base_rate);
   }
 
   // Whether layer 0 of every session's streams still fits with those that have no view yet, and one more.
@@ -261,7 +271,8 @@ std::optional<SessionEndReason> LastHop::find_refusal() const {
   const Implementation& self = *implementation_;
   const LastHopConfig& config = self.context_.config;
   if (self.session_list_.size() >= config.max_session_count) return SessionEndReason::kSessionLimit;
-  if (self.cpu_.is_busy() && !self.has_room(self.views_.get_cpu_limit(), self.cpu_.get_rate()))
+  if (const std::optional<BitRate> rate = self.cpu_.get_rate();
+      rate && self.cpu_.is_busy() && !self.has_room(self.views_.get_cpu_limit(), *rate / kCpuReserveFactor))
     return SessionEndReason::kCpuFull;
   // A gateway's guests have no other server, so they share its budget by rank.
   if (config.is_edge && !self.has_room(self.views_.get_egress_limit(), self.budget_.egress_rate))

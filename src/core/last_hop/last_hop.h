@@ -52,6 +52,7 @@ struct ViewerSessionConfig {
   std::string viewer_name;              // Only for SessionStatus.
   SocketAddress address;
   bool is_guest = false;
+  bool excludes_page_tracks = false;  // For a gateway's guest. An edge has no page track.
 };
 
 // Past a limit, all sessions lose their upper layers and then their low ranks together, and newcomers are refused.

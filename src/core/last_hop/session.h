@@ -9,6 +9,7 @@
 #include "core/last_hop/link_budget.h"
 #include "core/last_hop/source_table.h"
 #include "core/last_hop/viewer_clock_bound.h"
+#include "core/wire/page_track_kinds.h"
 
 namespace viewcast {
 
@@ -149,6 +150,9 @@ struct ViewerSession {
   [[nodiscard]] bool accepts_partial_frames() const { return request && request->accepts_partial_frames; }
   [[nodiscard]] bool is_permitted(SiteId site) const {
     return config.permitted_sites.empty() || std::ranges::count(config.permitted_sites, site) > 0;
+  }
+  [[nodiscard]] bool is_permitted(const DataTrackId& track) const {
+    return is_permitted(track.site) && !(config.excludes_page_tracks && is_page_track(track.name));
   }
   void mark_state_due(SessionState state) { due_states.set(static_cast<size_t>(state)); }
 };

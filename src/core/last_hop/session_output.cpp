@@ -24,7 +24,8 @@ ByteVector filter_layout(const ViewerSession& session, ByteSpan value) {
 ByteVector filter_catalog(const ViewerSession& session, ByteSpan value) {
   DataCatalog catalog = parse_data_catalog(value).value_or(DataCatalog{});
   const auto is_excluded = [&](const std::string& site_name) { return !session.is_permitted(make_site_id(site_name)); };
-  std::erase_if(catalog.routes, [&](const DataRoute& route) { return is_excluded(route.descriptor.site_name); });
+  std::erase_if(catalog.routes,
+                [&](const DataRoute& route) { return !session.is_permitted(route.descriptor.get_id()); });
   std::erase_if(catalog.unreachable_site_names, is_excluded);
   return encode_message(catalog);
 }
@@ -81,10 +82,12 @@ std::optional<ByteSpan> find_state_value(const LastHopContext& context, const Vi
   const std::optional<ByteVector>& value =
       session.is_inside() && shared.private_value ? shared.private_value : shared.value;
   if (!value) return std::nullopt;
-  if (session.config.permitted_sites.empty()) return *value;
+  const bool has_all_sites = session.config.permitted_sites.empty();
+  if (state == SessionState::kCatalog && (!has_all_sites || session.config.excludes_page_tracks))
+    return buffer = filter_catalog(session, *value);
+  if (has_all_sites) return *value;
   if (state == SessionState::kLayout) return buffer = filter_layout(session, *value);
   if (state == SessionState::kDancers) return buffer = filter_dancers(session, *value);
-  if (state == SessionState::kCatalog) return buffer = filter_catalog(session, *value);
   return *value;
 }
 

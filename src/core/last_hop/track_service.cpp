@@ -41,7 +41,7 @@ void TrackService::update_subscriptions(ViewerSession& session) {
   std::set<DataTrackId> patterns;
   if (session.data_request && !session.is_paused) {
     for (const DataTrackId& track : session.data_request->tracks) {
-      if (session.is_permitted(track.site)) tracks.insert(track);
+      if (session.is_permitted(track)) tracks.insert(track);
     }
     for (const DataTrackId& pattern : session.data_request->patterns) {
       if (session.config.permitted_sites.empty()) patterns.insert(pattern);
@@ -53,7 +53,8 @@ void TrackService::update_subscriptions(ViewerSession& session) {
     }
   }
   for (const auto& [track, source] : context_.sources.data_tracks) {
-    if (source.has_had_packet && tracks.size() < kMaxDataTrackCount && matches_data_pattern(patterns, track))
+    if (source.has_had_packet && tracks.size() < kMaxDataTrackCount && matches_data_pattern(patterns, track) &&
+        session.is_permitted(track))
       tracks.insert(track);
   }
   const std::vector<DataSubscription> previous = std::exchange(session.data_subscriptions, {});
@@ -85,7 +86,7 @@ void TrackService::receive_packet(TimePoint now, const SharedPacketPointer& pack
 bool TrackService::receive_repair_request(ViewerSession& session, ByteSpan bytes) {
   std::optional<DataRepairRequest> request = parse_repair_request(bytes);
   if (!request || !request->return_path.empty()) return false;
-  if (!session.is_permitted(request->track.site) || context_.report.repair_requests.size() >= kMaxReportedRequestCount)
+  if (!session.is_permitted(request->track) || context_.report.repair_requests.size() >= kMaxReportedRequestCount)
     return true;
   request->return_path = {session.id};
   request->is_from_outside = session.is_outside();
@@ -96,7 +97,7 @@ bool TrackService::receive_repair_request(ViewerSession& session, ByteSpan bytes
 
 void TrackService::receive_repair(ViewerSession& session, UpstreamRepair repair) {
   const std::optional<UpstreamClock>& clock = context_.sources.clock;
-  if (!session.is_permitted(repair.repair.get_track().site) || session.repairs.size() >= kMaxQueuedRepairCount ||
+  if (!session.is_permitted(repair.repair.get_track()) || session.repairs.size() >= kMaxQueuedRepairCount ||
       (repair.repair.packet && (!clock || repair.stamp.clock_id != clock->clock_id)))
     return;
   repair.repair.return_path.clear();

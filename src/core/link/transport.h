@@ -74,7 +74,7 @@ class TransportListener {
   virtual void on_route_added(TimePoint /*now*/, const FramePointer& /*frame*/) {}
 };
 
-// Peers of the own process. They have no session and no link, are always heard, and are sent no frames.
+// Peers of the own process. They have no session and no link, are always reachable, and are sent no frames.
 class InProcessPeers {
  public:
   virtual ~InProcessPeers() = default;

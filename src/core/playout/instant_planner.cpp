@@ -181,9 +181,10 @@ void plan_missing_stream(const Slot& slot, bool is_covered, TimePoint now, Compl
   const StatusChange refusal{.stream = slot.stream, .status = find_refusal(slot, now, completion)};
   if (slot.sync_failure.reason != RefusalReason::kNone) plan.unsynchronized.push_back(refusal);
   const StreamBuffer& buffer = slot.stream->buffer;
-  if (slot.fits_window && !slot.is_selected && slot.entry_failure.detail.delay <= kSyncWindow &&
-      !buffer.is_slower_than_ticks())
+  if (slot.fits_window && !slot.is_selected && !buffer.is_slower_than_ticks()) {
     plan.blocked.push_back(slot.stream);
+    plan.blocked_clock_error = std::max(plan.blocked_clock_error, slot.entry_failure.detail.delay);
+  }
   if (reporter.is_refused()) return;
   if (!is_covered) {
     plan.is_complete = false;

@@ -38,6 +38,7 @@ struct InstantPlan {
   Tick tick;
   std::vector<PlayoutStream*> delivered;     // In rank order. Empty if nothing can be delivered.
   std::vector<PlayoutStream*> blocked;       // A short pause before their key frame would have let these enter.
+  Duration blocked_clock_error{};            // The largest between one of them and the top rank.
   std::vector<StatusChange> unsynchronized;  // These have a frame outside the sync window.
   std::vector<StatusChange> status_changes;  // To be reported before the instant.
   TimePoint held_capture_time = kNever;      // The earliest capture of the other timelines' held frames.

@@ -34,18 +34,25 @@ bool KeyframeAligner::check_plan(TimePoint now, const InstantPlan& plan, Playout
            std::ranges::count(plan.delivered, *stream) > 0;
   });
   if (camera_arrival_time_ == kNever) {
-    if (!blocked_streams_.empty() && attempt_limit_.get_backlog(now) <= (kMaxBurstCount - 1) * kAttemptInterval)
+    if (!blocked_streams_.empty() && attempt_limit_.get_backlog(now) <= (kMaxBurstCount - 1) * kAttemptInterval) {
+      pause_lead_ = std::max(get_tolerance(), plan.blocked_clock_error);
       start_attempt(now, plan.tick, live_streams);
+    }
     return false;
   }
   const Duration age = plan.tick.start - camera_arrival_time_;
   record_answers(plan.tick, live_streams);
-  if (age > (unanswered_streams_.empty() ? kSyncWindow : kMaxAnswerError)) end_attempt();
-  if (age <= -kSyncWindow || age > kSyncWindow) return false;
+  if (age > (unanswered_streams_.empty() ? get_tolerance() : kMaxAnswerError)) end_attempt();
+  if (age <= -pause_lead_ || age > get_tolerance()) return false;
   is_pausing_ &= std::ranges::none_of(plan.delivered, [&](const PlayoutStream* stream) {
     return get_id(stream) == top_stream_ && starts_chains(stream->buffer);
   });
   return is_pausing_;
+}
+
+// The intended tick starts half a period after the requests arrive.
+Duration KeyframeAligner::get_tolerance() const {
+  return std::max(kSyncWindow, settings_.tick_period * 3 / 4);
 }
 
 void KeyframeAligner::record_answers(const Tick& tick, PlayoutStreams live_streams) {
@@ -65,7 +72,7 @@ void KeyframeAligner::end_attempt() {
   const Duration period = settings_.tick_period;
   for (const auto& [id, error] : answer_errors_) {
     Camera& camera = cameras_[id];
-    camera.has_answered = std::chrono::abs(error + (period / 2)) <= kSyncWindow;
+    camera.has_answered = std::chrono::abs(error + (period / 2)) <= get_tolerance();
     camera.request_delay = camera_arrival_time_ - request_times_.at(id);
     if (std::chrono::abs(error) < period / 2) continue;
     // Answers on both sides of the tick show a request that arrives near a capture, where jitter decides.

@@ -31,6 +31,8 @@ class KeyframeAligner {
     bool has_answered = false;
   };
 
+  // How far from the requests' arrival a tick may start, and still hold their answers.
+  [[nodiscard]] Duration get_tolerance() const;
   void record_answers(const Tick& tick, PlayoutStreams live_streams);
   void end_attempt();
   [[nodiscard]] Duration estimate_request_delay(const StreamBuffer& buffer) const;
@@ -47,6 +49,8 @@ class KeyframeAligner {
   std::set<StreamId> unanswered_streams_;
   // The answer is the key frame nearest to the intended tick, since a periodic one may precede it.
   std::map<StreamId, Duration> answer_errors_;
+  // The pause must exceed the clock error, which can exceed kSyncWindow if the window applies within each site.
+  Duration pause_lead_ = kSyncWindow;
   bool is_pausing_ = false;
   StreamId top_stream_;  // The highest rank with a request.
 };

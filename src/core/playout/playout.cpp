@@ -84,10 +84,10 @@ void Playout::acknowledge_view(uint64_t view_id) {
   is_poll_time_stale_ = true;
 }
 
-void Playout::set_gateway_status(TimePoint now, const StreamStatus& status) {
+void Playout::set_gateway_status(TimePoint now, const StreamStatus& status, Duration previous_age) {
   const auto entry = streams_.find(status.stream);
   if (entry == streams_.end()) return;
-  entry->second.reporter.set_gateway_status(now, status);
+  entry->second.reporter.set_gateway_status(now - previous_age, status);
   entry->second.buffer.set_gateway_status(now, status);
   pending_plan_.reset();
   update_tick_period();
@@ -111,7 +111,8 @@ void Playout::receive_frame(TimePoint now, const FrameInfo& info, const Envelope
     return;
   }
   const FrameEnvelope& envelope = content.envelope;
-  const CaptureTiming timing = make_capture_timing(now, settings_.options.local_site, info, envelope, references);
+  CaptureTiming timing = make_capture_timing(now, settings_.options.local_site, info, envelope, references);
+  if (settings_.options.has_early_capture_times) timing.latest_time = std::max(timing.latest_time, now);
   if (timing.capture_time > now + kMaxCaptureLead || layer >= envelope.layer_count ||
       envelope.layer_count > kMaxLayerCount) {
     count_malformed_frame();

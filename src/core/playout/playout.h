@@ -34,7 +34,8 @@ class Playout {
   void lower_layer_limit(TimePoint now, StreamId stream, uint8_t layer_limit);
   void request_keyframe(TrackId track);
   void acknowledge_view(uint64_t view_id);
-  void set_gateway_status(TimePoint now, const StreamStatus& status);
+  // No gateway has renewed the previous status for previous_age.
+  void set_gateway_status(TimePoint now, const StreamStatus& status, Duration previous_age = {});
   void record_frame_start(const FrameInfo& info);
   // One layer of a frame. The clock errors in `info` must be valid, and `owner` keeps content.payload valid.
   void receive_frame(TimePoint now, const FrameInfo& info, const EnvelopedPayload& content,

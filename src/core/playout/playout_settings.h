@@ -17,6 +17,7 @@ struct PlayoutOptions {
   std::optional<SyncScope> sync_scope;  // Empty for the space's.
   Duration deadline{};                  // The viewer's own; 0 for the space's.
   bool accepts_partial_frames = false;
+  bool has_early_capture_times = false;  // As in ViewerConfig.
 };
 
 // Playout writes these, and its parts read them.

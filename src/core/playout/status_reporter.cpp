@@ -39,7 +39,7 @@ void StatusReporter::record_late_frame(TimePoint now, const CaptureTiming& timin
 void StatusReporter::record_missed_instant(TimePoint now, const CaptureTiming& timing,
                                            const CaptureTiming& instant_timing) {
   if (now - std::min(timing.earliest_time, instant_timing.earliest_time) + kMaxUsualClockError > settings_.deadline)
-    last_overtaken_frame_ = {.arrival_time = now, .age = now - timing.capture_time};
+    last_overtaken_frame_ = {.arrival_time = now, .age = now - timing.earliest_time};
 }
 
 void StatusReporter::set_sync_failure(TimePoint now, const Refusal& failure) {
@@ -125,7 +125,8 @@ RefusalDetail StatusReporter::diagnose_delay(TimePoint now) const {
     const Duration path_delay = age - publish_delay;
     return publish_delay > path_delay
                ? RefusalDetail::make_slow_camera(site, publish_delay, std::max(0us, max_age - path_delay))
-               : RefusalDetail::make_late_frames(site, settings_.options.local_site, age, std::max(0us, max_age));
+               : RefusalDetail::make_late_frames(site, settings_.options.local_site, age + clock_error,
+                                                 settings_.deadline);
   }
   if (now < get_expiry_time(last_overtaken_frame_.arrival_time))
     return RefusalDetail::make_missed_instants(site, settings_.options.local_site, last_overtaken_frame_.age);

@@ -81,7 +81,7 @@ class StatusReporter {
     Duration last_hop_error{};  // The part of clock_error that the round trip to the viewer's gateway causes.
   };
   LateFrame last_late_frame_;
-  LateFrame last_overtaken_frame_;
+  LateFrame last_overtaken_frame_;  // Its `age` includes the clock error.
   // The arrivals of the first and the newest of a series of frames whose clock error has no bound.
   TimePoint unbounded_start_time_ = kDistantPast;
   TimePoint unbounded_frame_time_ = kDistantPast;

@@ -311,13 +311,17 @@ TimePoint StreamBuffer::get_expectation_limit(const TrackBuffer& track) const {
 
 TimePoint StreamBuffer::get_wait_limit(TimePoint window_end) const {
   if (is_excluded_) return kDistantPast;
+  // A large clock error makes the missing frame, and then the queued one after it, expire before the tick's others.
+  const QueuedFrame* head = get_head();
+  TimePoint limit = head != nullptr && head->capture_time >= window_end
+                        ? head->get_expiry_time(settings_.deadline) - (get_period() / 2)
+                        : kNever;
   const auto has_started = [window_end](const TrackBuffer& track) { return track.has_frame_before(window_end); };
-  if (std::ranges::all_of(get_required_tracks(), has_started)) return kNever;
+  if (std::ranges::all_of(get_required_tracks(), has_started)) return limit;
   if (!can_have_captured(window_end) || is_between_captures(window_end)) return kDistantPast;
   // Loss repair may still fill a gap in a flowing stream. A stream that starts later never had this frame.
   const bool was_flowing = delivered_capture_time_ > window_end - settings_.tick_period - (2 * get_period());
-  if (get_head() != nullptr && !was_flowing) return kDistantPast;
-  TimePoint limit = kNever;
+  if (head != nullptr && !was_flowing) return kDistantPast;
   for (const TrackBuffer& track : get_required_tracks()) limit = std::min(limit, get_expectation_limit(track));
   return limit;
 }
@@ -371,10 +375,11 @@ LayerWait StreamBuffer::get_layer_wait() const {
     }
     if (is_resuming) return {.limit = kNever};
     // A frame of which no packet precedes a later frame has usually been dropped by its sender. After a move to a
-    // faster path it may still be on the old one, whose latency the smoothed value remembers.
+    // faster path it may still be on the old one, whose latency the smoothed value remembers. The margin covers how far
+    // the overtaking frames have lowered that value.
     const bool is_overtaken = track.get_newest_capture_time() > head.capture_time - (get_period() / 2);
     if (is_overtaken && !track.has_dependent_frames())
-      return {.limit = head.capture_time + track.get_latency() + (get_period() / 2)};
+      return {.limit = head.capture_time + track.get_latency() + (get_period() * 3 / 2)};
     if (is_overtaken && !track.has_intact_chain()) return {};
     // Senders withhold undecodable frames, so only layer 0 tells whether a silent layer has a key frame on its way.
     if (track.awaits_keyframe() && (head.dependent_layer_mask >> layer & 1U) != 0) return {};

@@ -4,14 +4,15 @@
 #include <ranges>
 
 #include "core/wire/data_messages.h"
+#include "core/wire/page_track_kinds.h"
 
 namespace viewcast {
 
 void AccessControl::add_viewer(TimePoint now, PeerId peer) {
   Viewer& viewer = viewers_[peer];
-  for (const std::string& site_name : context_.peers.at(peer).identity.limits.site_names) {
-    viewer.permitted_sites.push_back(make_site_id(site_name));
-  }
+  const ViewerLimits& limits = context_.peers.at(peer).identity.limits;
+  for (const std::string& site_name : limits.site_names) viewer.permitted_sites.push_back(make_site_id(site_name));
+  viewer.receives_page_tracks = !context_.peers.at(peer).is_edge() && (limits == ViewerLimits{} || limits.is_director);
   update_expiry(peer, viewer);
   locator_.add_viewer(now, peer);
 }
@@ -48,6 +49,7 @@ bool AccessControl::may_send(PeerId peer, SiteId source, std::optional<uint16_t>
 }
 
 bool AccessControl::may_send(PeerId peer, const DataPacket& packet) const {
+  if (viewers_.contains(peer) && !is_permitted(peer, packet.track)) return false;
   const bool is_private =
       packet.is_private || (packet.track.site == context_.site && is_track_withheld(packet.track.name));
   return may_send(peer, packet.track.site, std::nullopt, packet.capture_time - packet.clock_error, is_private);
@@ -77,6 +79,10 @@ std::vector<uint16_t> AccessControl::list_camera_exceptions() const {
 bool AccessControl::is_permitted(PeerId viewer, SiteId source) const {
   const Viewer& entry = viewers_.at(viewer);
   return !entry.is_expired && (entry.permitted_sites.empty() || std::ranges::count(entry.permitted_sites, source) > 0);
+}
+
+bool AccessControl::is_permitted(PeerId viewer, const DataTrackId& track) const {
+  return is_permitted(viewer, track.site) && (viewers_.at(viewer).receives_page_tracks || !is_page_track(track.name));
 }
 
 }  // namespace viewcast

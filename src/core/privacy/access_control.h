@@ -1,8 +1,8 @@
 // Decides what each peer may be sent. Every path on which a frame or a track's message leaves the gateway asks
 // may_send.
 //
-// A viewer gets only the sites that its credential names, until that expires. The own site's sources also
-// follow may_deliver.
+// A viewer gets only the sites that its credential names, until that expires. Guests and edges get no page track.
+// The own site's sources also follow may_deliver.
 #pragma once
 
 #include <map>
@@ -13,6 +13,7 @@
 namespace viewcast {
 
 struct DataPacket;
+struct DataTrackId;
 
 class AccessControl {
  public:
@@ -60,11 +61,13 @@ class AccessControl {
   // The cameras that are off the air or withheld while the tracks are on the air, or the reverse.
   [[nodiscard]] std::vector<uint16_t> list_camera_exceptions() const;
   [[nodiscard]] bool is_permitted(PeerId viewer, SiteId source) const;
+  [[nodiscard]] bool is_permitted(PeerId viewer, const DataTrackId& track) const;
   [[nodiscard]] bool is_outside(PeerId viewer) const { return locator_.is_outside(viewer); }
 
  private:
   struct Viewer {
     std::vector<SiteId> permitted_sites;  // Empty for all.
+    bool receives_page_tracks = true;
     bool is_expired = false;
   };
 

@@ -35,8 +35,8 @@ void StartBarrier::advance(TimePoint now) {
   report_.site_count = directory_.get_entries().size();
   if (report_.awaits_revocations) update_wait();
   report_.awaits_revocations &= now < start_time_ + kRevocationTimeout;
-  report_.awaits_peers &= report_.awaits_revocations && !report_.has_heard_every_site;
-  report_.has_heard_every_site &= now < start_time_ + kJointStartWindow;
+  report_.awaits_peers &= report_.awaits_revocations && !report_.has_every_site_answered;
+  report_.has_every_site_answered &= now < start_time_ + kJointStartWindow;
   update_replacement(now);
   // A replaced gateway's list may be stale, so it reports the wait of a starting one.
   const StartReport waiting_report{.revocation_version = report_.revocation_version, .site_count = report_.site_count};
@@ -70,7 +70,7 @@ void StartBarrier::update_replacement(TimePoint now) {
 void StartBarrier::update_wait() {
   std::vector<PeerId> answered_peers;
   std::vector<PeerId> informed_peers;
-  bool has_heard_other_site = false;
+  bool has_other_site_answered = false;
   bool covers_directory = false;
   for (const auto& [peer, answer] : answers_) {
     if (answer.revocation_version > report_.revocation_version || answer.site_count > report_.site_count) continue;
@@ -78,17 +78,17 @@ void StartBarrier::update_wait() {
       if (!air_switch_.has_report(peer)) continue;
       report_.awaits_revocations &= answer.awaits_revocations;
     } else {
-      has_heard_other_site = true;
-      covers_directory |= answer.has_heard_every_site && answer.site_count == report_.site_count;
+      has_other_site_answered = true;
+      covers_directory |= answer.has_every_site_answered && answer.site_count == report_.site_count;
     }
     answered_peers.push_back(peer);
     if (!answer.awaits_peers) informed_peers.push_back(peer);
   }
   if (covers_known_peers(covers_directory ? answered_peers : informed_peers, covers_directory)) {
     // A site that knows no other may yet be dialed by one.
-    report_.awaits_revocations &= !has_heard_other_site && !context_.config.public_addresses.empty();
+    report_.awaits_revocations &= !has_other_site_answered && !context_.config.public_addresses.empty();
   }
-  if (report_.awaits_peers) report_.has_heard_every_site = covers_known_peers(answered_peers);
+  if (report_.awaits_peers) report_.has_every_site_answered = covers_known_peers(answered_peers);
 }
 
 bool StartBarrier::covers_known_peers(const std::vector<PeerId>& peers, bool covers_directory) const {

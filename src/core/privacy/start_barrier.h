@@ -1,8 +1,8 @@
 // A starting gateway's disk may be old or empty, so it waits for its peers' revocations and its siblings' air state.
 // The wait ends
 // - when a sibling that has ended its own wait has answered;
-// - when every known sibling and site has answered, and each of those has heard its own peers;
-// - when every sibling has answered, and another site that started at the same time has heard every known site; or
+// - when every known sibling and site has answered, and each of those has reached its own peers;
+// - when every sibling has answered, and another site that started at the same time has reached every known site; or
 // - at kRevocationTimeout.
 //
 // The answer is a peer's StartReport. It counts once this gateway also has the revocations and the sites that it
@@ -25,8 +25,8 @@ namespace viewcast {
 struct StartReport {
   static constexpr bool kIsCompact = true;
 
-  bool awaits_peers = true;           // A sibling or a site that the sender knows has not answered it yet.
-  bool has_heard_every_site = false;  // All of them have answered, and the sender started only seconds ago.
+  bool awaits_peers = true;              // A sibling or a site that the sender knows has not answered it yet.
+  bool has_every_site_answered = false;  // All of them have answered, and the sender started only seconds ago.
   bool awaits_revocations = true;
   uint64_t revocation_version = 0;
   uint64_t site_count = 0;               // In the sender's directory.
@@ -34,7 +34,7 @@ struct StartReport {
 
   bool operator==(const StartReport&) const = default;
   static auto tie_fields(auto& self) {
-    return std::tie(self.awaits_peers, self.has_heard_every_site, self.awaits_revocations, self.revocation_version,
+    return std::tie(self.awaits_peers, self.has_every_site_answered, self.awaits_revocations, self.revocation_version,
                     self.site_count, self.contact);
   }
 };

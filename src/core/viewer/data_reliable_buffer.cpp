@@ -58,11 +58,21 @@ void DataReliableBuffer::receive_gap(TimePoint now, const DataGap& gap) {
     DataGap& stored_gap = gaps_.try_emplace(gap.end_sequence, gap).first->second;
     if (gap.first_sequence < stored_gap.first_sequence) stored_gap = gap;
     if (gaps_.size() > window_size_) gaps_.erase(std::prev(gaps_.end()));
-  } else if (!std::exchange(is_start_known_, true)) {
-    next_sequence_ = std::min(next_sequence_, gap.end_sequence);
+  } else if (!is_start_known_) {
+    receive_start(now, gap);
   }
   request_time_ = now;
   release_messages(now);
+}
+
+// The answer was made before `now`, so the messages that it excludes were captured before now - gap.min_age. If that
+// is after the subscription's start, the exchange took longer than the hops' estimates, and the answer proves nothing.
+void DataReliableBuffer::receive_start(TimePoint now, const DataGap& gap) {
+  next_sequence_ = std::min(next_sequence_, gap.end_sequence);
+  is_start_known_ = gap.end_sequence == 1 || gap.min_age >= now - subscription_time_;
+  if (is_start_known_) return;
+  start_margin_ = std::min(2 * start_margin_, kDataLogDuration);
+  start_request_time_ = kDistantPast;
 }
 
 const DataGap* DataReliableBuffer::find_gap(uint64_t sequence) const {
@@ -146,7 +156,7 @@ std::vector<DataRepairRequest> DataReliableBuffer::poll_requests(TimePoint now, 
   DataRepairRequest empty_request{.track = descriptor_.get_id(), .epoch = descriptor_.epoch};
   std::vector<DataRepairRequest> requests;
   if (!is_start_known_ && poll_retry(start_request_time_))
-    requests.emplace_back(empty_request).subscription_age = now - subscription_time_;
+    requests.emplace_back(empty_request).subscription_age = now - subscription_time_ + start_margin_;
   const uint64_t end_sequence = end_sequence_ + (is_silent ? window_size_ : 0);
   for (uint64_t sequence = next_sequence_; sequence < std::min(end_sequence, next_sequence_ + window_size_);
        ++sequence) {

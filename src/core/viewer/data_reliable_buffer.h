@@ -54,6 +54,7 @@ class DataReliableBuffer {
 
   // `next_sequence` is that of a message that the subscription covers.
   void record_arrival(TimePoint now, uint64_t next_sequence, uint64_t published_sequence);
+  void receive_start(TimePoint now, const DataGap& gap);
   void release_messages(TimePoint now);
   // The message or gap at next_sequence_, if it is known.
   std::optional<DataMessage> extract_next_message(TimePoint now);
@@ -65,6 +66,7 @@ class DataReliableBuffer {
   uint64_t window_size_;  // Only this many messages from next_sequence_ on are requested.
 
   bool is_start_known_ = false;
+  Duration start_margin_ = 10ms;  // Added to the subscription's age. It doubles with each answer that came too late.
   // The first message that is not released. Until is_start_known_, the subscription may start earlier.
   uint64_t next_sequence_ = kMaxDataSequence;
   uint64_t end_sequence_ = 1;  // Follows the newest message that is known to be published.

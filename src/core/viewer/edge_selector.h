@@ -1,7 +1,7 @@
 // A native viewer's choice among the edges with which it has sessions. It has no clock, socket or thread.
 //
 // It selects the nearest edge that has room, and draws among equally near ones. It stays there until that edge fails,
-// drains or loses its parent. It moves only to an edge that it has heard since, so an outage of its own line, or of a
+// drains or loses its parent. It moves only to an edge that has answered since, so an outage of its own line, or of a
 // whole site, does not make it try one silent edge after another.
 #pragma once
 

@@ -29,6 +29,7 @@ void GatewaySelector::receive_message(PeerId peer, Topic topic, ByteSpan message
     const auto claim = decode_message<ClientGatewayRole>(message);
     if (!claim) return;
     gateway->role = claim->role;
+    gateway->is_sibling_deferring = claim->is_sibling_deferring;
     gateway->isolated_term = claim->isolated_term;
     has_new_counts_ |= std::exchange(gateway->isolated_counts, claim->isolated_counts) != claim->isolated_counts;
   } else if (topic == Topic::kSpaceTiming) {
@@ -48,7 +49,7 @@ void GatewaySelector::select_active_gateway(TimePoint now) {
     for (GatewayState& gateway : gateways_) gateway.confirmed_counts = gateway.isolated_counts;
   }
   const auto get_precedence = [now](const GatewayState& gateway) {
-    const bool is_recent = now - gateway.last_receive_time < kContestedHeartbeatInterval * 5 / 2;
+    const bool is_recent = now - gateway.last_receive_time < kSplitBrainHeartbeatInterval * 5 / 2;
     return std::tuple(gateway.role.is_active, gateway.is_responsive(now), is_recent, gateway.role.term,
                       gateway.confirmed_counts, gateway.isolated_term, -gateway.index);
   };

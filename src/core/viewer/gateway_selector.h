@@ -1,7 +1,7 @@
 // A client's knowledge of its site's gateways, and its choice of the one to follow.
 //
 // Among the gateways that claim to be active, one that is responsive comes first, then one that keeps to
-// kContestedHeartbeatInterval, then the highest term, then the lowest index. A silent gateway is therefore followed
+// kSplitBrainHeartbeatInterval, then the highest term, then the lowest index. A silent gateway is therefore followed
 // until another takes over, so a stall of the client or of a site's only gateway changes nothing.
 //
 // Gateways that reach no other site announce term 0, and no site gives the higher term to the one with more clients.
@@ -26,6 +26,7 @@ struct GatewayState {
   uint64_t isolated_term = 0;
   ReachedClientCounts isolated_counts;
   ReachedClientCounts confirmed_counts;  // isolated_counts, once those of all gateways have stopped changing.
+  bool is_sibling_deferring = false;     // As in ClientGatewayRole.
   std::optional<SpaceTiming> timing;
   TimePoint last_receive_time;
 

@@ -55,15 +55,15 @@ std::string format_refusal_text(const RefusalDetail& detail, std::string site_na
     case RefusalCause::kSiteDown:
       return "no gateway of " + site_name + " can be reached";
     case RefusalCause::kPathTooLong:
-      return "the fastest path " + path + " takes " + delay + format_limit(detail);
+      return "the fastest path " + path + " takes at least " + delay + format_limit(detail);
     case RefusalCause::kSlowCamera:
       return camera + " needs " + delay + " from capture to its gateway" + format_limit(detail);
     case RefusalCause::kPathLossy:
       return std::to_string(detail.loss_percent) + "% of the recent packets " + path + " were lost";
     case RefusalCause::kLateFrames:
-      return "frames of " + camera + " arrive " + delay + " after capture" + format_limit(detail);
+      return "frames of " + camera + " arrive up to " + delay + " after capture" + format_limit(detail);
     case RefusalCause::kMissedInstants:
-      return "frames of " + camera + " arrive " + delay + " after capture, and miss their instants";
+      return "frames of " + camera + " arrive up to " + delay + " after capture, and miss their instants";
     case RefusalCause::kFrameMissing:
       return "the next instant has no frame of " + camera + "; keep its last frame";
     case RefusalCause::kNoFrames:
@@ -77,7 +77,7 @@ std::string format_refusal_text(const RefusalDetail& detail, std::string site_na
     case RefusalCause::kCameraOffline:
       return "the camera is not publishing to the reachable gateway of " + site_name;
     case RefusalCause::kCameraStalled:
-      return camera + " reports that it captures, but publishes no frames";
+      return camera + " is connected, but publishes no frames";
     case RefusalCause::kOffAir:
       return site_name + " has taken the camera off the air";
     case RefusalCause::kNotPermitted:

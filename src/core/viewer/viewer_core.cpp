@@ -40,7 +40,8 @@ class ViewerCore::Implementation {
                   .min_wakeup_margin = config.wakeup_margin,
                   .sync_scope = config.sync_scope,
                   .deadline = config.deadline,
-                  .accepts_partial_frames = config.accepts_partial_frames}) {}
+                  .accepts_partial_frames = config.accepts_partial_frames,
+                  .has_early_capture_times = config.has_early_capture_times}) {}
 
  private:
   friend class ViewerCore;
@@ -79,6 +80,7 @@ class ViewerCore::Implementation {
   std::map<PeerId, ViewStatus> statuses_;
   // For each gateway whose status has expired: from when its packets renew that status.
   std::map<PeerId, TimePoint> status_renewal_times_;
+  TimePoint followed_receive_time_ = kDistantPast;  // Of the last packet that renewed the statuses in effect.
   bool is_site_down_ = true;
   bool is_access_denied_ = false;
   TimePoint deferral_end_time_ = kDistantPast;  // Covers the setup of the session that follows a deferral.
@@ -194,7 +196,13 @@ void ViewerCore::Implementation::follow_active_gateway() {
     server_refusal_.reset();
     are_stream_states_stale_ = true;
   }
-  const bool is_deferred = now_ < deferral_end_time_;
+  const bool is_deferred =
+      now_ < deferral_end_time_ ||
+      std::ranges::any_of(
+          selector_.get_gateways(),
+          [this](const GatewayState& gateway) {
+            return gateway.is_sibling_deferring && now_ - gateway.last_receive_time <= kObservationLifetime;
+          });
   are_stream_states_stale_ |= std::exchange(is_handshake_deferred_, is_deferred) != is_deferred;
   if (peer != followed_gateway_ || are_stream_states_stale_) {
     followed_gateway_ = peer;
@@ -202,6 +210,7 @@ void ViewerCore::Implementation::follow_active_gateway() {
     apply_stream_states(active == nullptr || status_renewal_times_.contains(peer) ? nullptr : &statuses_[peer]);
   }
   if (active == nullptr) return;
+  if (!status_renewal_times_.contains(peer)) followed_receive_time_ = active->last_receive_time;
   if (source_.record_statuses(now_, statuses_[peer].streams)) update_view();
   if (const auto& timing = active->timing)
     playout_.set_timing(timing->deadline, get_frame_period(*timing), timing->sync_scope);
@@ -224,7 +233,7 @@ void ViewerCore::Implementation::apply_stream_states(const ViewStatus* status) {
       playout_.set_gateway_status(
           now_,
           {.stream = stream, .state = StreamState::kOffline, .detail = RefusalDetail::make_not_permitted(stream.site)});
-    } else if (is_site_down_ && server_refusal_) {
+    } else if (status == nullptr && server_refusal_) {
       const bool has_cause = server_refusal_->cause != RefusalCause::kNone;
       playout_.set_gateway_status(now_, {.stream = stream,
                                          .state = has_cause ? StreamState::kNoBandwidth : StreamState::kJoining,
@@ -234,7 +243,7 @@ void ViewerCore::Implementation::apply_stream_states(const ViewStatus* status) {
                                          .state = StreamState::kNoBandwidth,
                                          .detail = RefusalDetail::make_cpu_full(get_options().local_site)});
     } else if (status == nullptr) {
-      playout_.set_gateway_status(now_, {.stream = stream, .detail = no_gateway});
+      playout_.set_gateway_status(now_, {.stream = stream, .detail = no_gateway}, now_ - followed_receive_time_);
     } else if (const auto entry = std::ranges::find(status->streams, stream, &StreamStatus::stream);
                entry != status->streams.end()) {
       playout_.set_gateway_status(now_, *entry);
@@ -385,6 +394,10 @@ void ViewerCore::discard_frames(TimePoint now) {
 void ViewerCore::set_handshake_deferred(bool is_deferred) {
   Implementation& self = *implementation_;
   self.deferral_end_time_ = is_deferred ? kNever : std::min(self.deferral_end_time_, self.now_ + kObservationLifetime);
+}
+
+bool ViewerCore::is_handshake_deferred() const {
+  return implementation_->is_handshake_deferred_;
 }
 
 void ViewerCore::record_server_refusal(const RefusalDetail& detail, TimePoint end_time) {

@@ -34,6 +34,8 @@ struct ViewerConfig {
   SiteId site = SiteId::kNone;
   // An instant that waits for a straggler is released this much, plus the measured delay of polls, before its deadline.
   Duration wakeup_margin = 1ms;
+  // The frames' capture times are too early by a delay that their clock errors omit, and that differs between gateways.
+  bool has_early_capture_times = false;
   std::optional<SyncScope> sync_scope;  // Empty selects the space's default.
   // From capture to delivery. 0, or a value above the space's deadline, selects the space's.
   Duration deadline{};
@@ -62,6 +64,8 @@ class ViewerCore {
   void set_access_denied(bool is_denied);
   // While an overloaded gateway defers the handshake and no other is active, streams are refused with kCpuFull.
   void set_handshake_deferred(bool is_deferred);
+  // Also true while a standby states that for its active sibling. As of the last advance.
+  [[nodiscard]] bool is_handshake_deferred() const;
   // A server that refuses the viewer is not down. Until `end_time`, when the host will have dialed it again, `detail`
   // replaces kSiteDown. It may have no cause.
   void record_server_refusal(const RefusalDetail& detail, TimePoint end_time);
@@ -87,7 +91,7 @@ class ViewerCore {
   void request_layout();
 
   std::optional<ViewerEvent> poll_event(TimePoint now);
-  // An instant may end a view change or break a decoder's chain, and the gateway must hear of both. While this is
+  // An instant may end a view change or break a decoder's chain, and the gateway must learn of both. While this is
   // false, poll_event needs no advance after it.
   [[nodiscard]] bool has_message_to_send() const;
   // Not later than `now` if a poll is due.

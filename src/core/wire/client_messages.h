@@ -37,15 +37,20 @@ struct ReachedClientCounts {
   static auto tie_fields(auto& self) { return std::tie(self.kind_count, self.client_count); }
 };
 
-// What a client reads from kGatewayRole. An isolated rival announces term 0, and appends its real term and its counts.
+// What a client reads from kGatewayRole. An isolated claimant announces term 0, and appends its real term and its
+// counts.
 struct ClientGatewayRole {
   GatewayRole role;
   uint64_t isolated_term = 0;
   ReachedClientCounts isolated_counts;
+  // To browsers only: the active sibling has announced SiblingState::defers_browsers. It cannot tell them that itself
+  // before their handshake.
+  bool is_sibling_deferring = false;
 
   static constexpr bool kIsCompact = true;
   static auto tie_fields(auto& self) {
-    return std::tuple_cat(GatewayRole::tie_fields(self.role), std::tie(self.isolated_term, self.isolated_counts));
+    return std::tuple_cat(GatewayRole::tie_fields(self.role),
+                          std::tie(self.isolated_term, self.isolated_counts, self.is_sibling_deferring));
   }
 };
 
@@ -56,7 +61,7 @@ constexpr Duration get_heartbeat_interval(const GatewayRole& role) {
 }
 // Replaces that interval while a sibling may be active too. Neither takes over from the other then, so only silence
 // tells a client that one has failed.
-inline constexpr Duration kContestedHeartbeatInterval = 50ms;
+inline constexpr Duration kSplitBrainHeartbeatInterval = 50ms;
 
 // A calibrated camera in the shared space: metres, right-handed, +Y up, looking along -Z, as in OpenXR.
 struct CameraLayout {

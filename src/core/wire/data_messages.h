@@ -55,6 +55,8 @@ struct DataTrackDescriptor {
   uint32_t bits_per_second = 0;  // Of payloads.
   uint32_t messages_per_second = 0;
   uint32_t epoch = 0;  // Of the publisher that declared the other fields. Its gateway sets it.
+  // Every message so far was captured before this was set. The track stays listed only for reliable subscribers.
+  bool is_closed = false;
 
   [[nodiscard]] DataTrackId get_id() const { return make_data_track_id(site_name, name); }
   // Returns an error message unless every field is within its limits.
@@ -66,7 +68,8 @@ struct DataTrackDescriptor {
 
   bool operator==(const DataTrackDescriptor&) const = default;
   static auto tie_fields(auto& self) {
-    return std::tie(self.site_name, self.name, self.format, self.bits_per_second, self.messages_per_second, self.epoch);
+    return std::tie(self.site_name, self.name, self.format, self.bits_per_second, self.messages_per_second, self.epoch,
+                    self.is_closed);
   }
 };
 

@@ -14,8 +14,9 @@ constexpr size_t kMaxReturnPathLength = kMaxDataHopCount + kMaxProxyHopCount + 1
 
 DataRepair make_gap_repair(const DataRepairRequest& request, uint64_t first_sequence, uint64_t end_sequence,
                            DataGapReason reason) {
+  const Duration min_age = reason == DataGapReason::kBeforeSubscription ? request.subscription_age.value_or(0us) : 0us;
   return {.return_path = request.return_path,
-          .gap = DataGap{request.track, request.epoch, first_sequence, end_sequence, reason}};
+          .gap = DataGap{request.track, request.epoch, first_sequence, end_sequence, reason, min_age}};
 }
 
 std::optional<DataRepairRequest> parse_repair_request(ByteSpan bytes) {

@@ -28,7 +28,7 @@ struct DataRepairRequest {
   DataTrackId track;
   uint32_t epoch = 0;
   // If present, the request asks which messages precede a subscription of this age. Each hop adds its round-trip time,
-  // so the answer excludes no message that was captured during the subscription.
+  // and the answer states the sum, so that the subscriber can reject an answer that took longer.
   std::optional<Duration> subscription_age;
   std::vector<MissingDataMessage> messages;  // In ascending order.
   std::vector<PeerId> return_path;
@@ -54,9 +54,10 @@ struct DataGap {
   uint64_t first_sequence = 0;
   uint64_t end_sequence = 0;  // Exclusive. It is kMaxDataSequence if the epoch's last sequence number is unknown.
   DataGapReason reason = DataGapReason::kLost;
+  Duration min_age{};  // With kBeforeSubscription: each message was at least this old when the answer was made.
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.track, self.epoch, self.first_sequence, self.end_sequence, self.reason);
+    return std::tie(self.track, self.epoch, self.first_sequence, self.end_sequence, self.reason, self.min_age);
   }
 };
 

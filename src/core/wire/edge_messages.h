@@ -36,13 +36,15 @@ struct EdgeOffer {
 
   bool is_available = false;
   std::string origin_name;          // Of the site of the gateway at the root of the sender's tree.
-  bool is_origin_isolated = false;  // That gateway hears no other site.
+  bool is_origin_isolated = false;  // That gateway receives from no other site.
   bool is_draining = false;         // The sender, or an edge above it, is about to stop.
   std::vector<EdgeId> path;         // The edges from the origin down to the sender. Empty from a gateway.
+  uint16_t sibling_count = 0;       // The other edges that the sender feeds.
 
   bool operator==(const EdgeOffer&) const = default;
   static auto tie_fields(auto& self) {
-    return std::tie(self.is_available, self.origin_name, self.is_origin_isolated, self.is_draining, self.path);
+    return std::tie(self.is_available, self.origin_name, self.is_origin_isolated, self.is_draining, self.path,
+                    self.sibling_count);
   }
 };
 

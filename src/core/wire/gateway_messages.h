@@ -31,15 +31,15 @@ struct ForestEnvelope {
   static auto tie_fields(auto& self) { return std::tie(self.sender_term, self.receiver_term, self.message); }
 };
 
-// An active gateway of a third site that may have a rival, and the clients that it reaches.
-struct ContestedClaim {
+// An active gateway of a third site that may have an active sibling, and the clients that it reaches.
+struct ConflictingClaim {
   SiteId site = SiteId::kNone;
   uint16_t gateway_index = 0;
   uint64_t term = 0;
   uint32_t camera_count = 0;
   uint32_t viewer_count = 0;
 
-  bool operator==(const ContestedClaim&) const = default;
+  bool operator==(const ConflictingClaim&) const = default;
   static auto tie_fields(auto& self) {
     return std::tie(self.site, self.gateway_index, self.term, self.camera_count, self.viewer_count);
   }
@@ -51,7 +51,7 @@ struct PathHealth {
   bool is_full = false;     // The sender has as many links as it takes.
   bool needs_link = false;  // The answer to is_full of a site with few links, which is then accepted anyway.
   // Unless 0, the sender has followed a sibling of the receiver with at most this term, and has lost it.
-  uint64_t lost_rival_term = 0;
+  uint64_t lost_claimant_term = 0;
   // Of cameras and viewers, how many kinds the sender does not reach at all. 0 while it knows that no sibling is
   // active.
   uint8_t unreached_client_kind_count = 0;
@@ -60,17 +60,17 @@ struct PathHealth {
   bool declines_takeover = false;
   std::optional<uint32_t> reached_camera_count;  // The cameras among reached_client_count.
   // The claims that the sender has selected, and those of the receiver's for which the sender has a link to a better
-  // rival. An empty list is absent.
-  std::optional<std::vector<ContestedClaim>> contested_claims;
-  std::optional<std::vector<ContestedClaim>> superseded_claims;
+  // claimant. An empty list is absent.
+  std::optional<std::vector<ConflictingClaim>> conflicting_claims;
+  std::optional<std::vector<ConflictingClaim>> superseded_claims;
   bool follows_sibling = false;  // The sender has selected another active gateway of the receiver's site.
   bool is_cpu_full = false;      // The sender's frames may be late or withheld for lack of CPU time.
 
   bool operator==(const PathHealth&) const = default;
   static auto tie_fields(auto& self) {
-    return std::tie(self.is_receiving, self.is_full, self.needs_link, self.lost_rival_term,
+    return std::tie(self.is_receiving, self.is_full, self.needs_link, self.lost_claimant_term,
                     self.unreached_client_kind_count, self.reached_client_count, self.declines_takeover,
-                    self.reached_camera_count, self.contested_claims, self.superseded_claims, self.follows_sibling,
+                    self.reached_camera_count, self.conflicting_claims, self.superseded_claims, self.follows_sibling,
                     self.is_cpu_full);
   }
 };
@@ -151,15 +151,18 @@ struct SiblingState {
   bool is_caught_up = false;  // A standby that has the active gateway's state and sessions.
   bool is_stopping = false;
   std::optional<Reachability> reachability;  // Of an active gateway.
-  // The sender has reached no peer at some time since its role became contested.
+  // The sender has reached no peer at some time since the split brain began.
   bool was_isolated = false;
   bool declines_takeover = false;       // As in PathHealth.
   std::vector<SiteId> connected_sites;  // With which the sender has a session. Empty without an uplink limit.
+  bool defers_browsers = false;         // A lack of CPU time delays or refuses its browsers' new sessions.
+  Duration cpu_quota_period{};          // The kernel may stop the sender for this long at any time. 0 without a quota.
 
   bool operator==(const SiblingState&) const = default;
   static auto tie_fields(auto& self) {
     return std::tie(self.role, self.highest_term, self.is_caught_up, self.is_stopping, self.reachability,
-                    self.was_isolated, self.declines_takeover, self.connected_sites);
+                    self.was_isolated, self.declines_takeover, self.connected_sites, self.defers_browsers,
+                    self.cpu_quota_period);
   }
 };
 

@@ -89,9 +89,9 @@ struct RefusalDetail {
   // The gateway or edge at `site` has no CPU time left to send the layer.
   static RefusalDetail make_cpu_full(SiteId site);
 
-  // No gateway of `site` is heard, and no neighbour has a route from it.
+  // No gateway of `site` is reachable, and no neighbour has a route from it.
   static RefusalDetail make_site_down(SiteId site);
-  // The fastest path takes `delay` at any capacity.
+  // The fastest path takes at least `delay` at any capacity.
   static RefusalDetail make_path_too_long(SiteId source, SiteId receiver, Duration delay, Duration delay_limit);
   // The camera's frames need `delay` from capture to its gateway.
   static RefusalDetail make_slow_camera(SiteId source, Duration delay, Duration delay_limit);
@@ -100,9 +100,10 @@ struct RefusalDetail {
                                          Duration deadline);
   // Frames are missing, and the sender measures that the link loses loss_percent of its packets.
   static RefusalDetail make_path_lossy(SiteId sender, SiteId receiver, uint8_t loss_percent);
-  // Frames are complete at `receiver` `delay` after capture, and nothing shows where they lose the time.
+  // A frame was complete at `receiver` at most `delay` after capture, and nothing shows where it lost the time. `delay`
+  // includes the clock error, because only that bound is proved.
   static RefusalDetail make_late_frames(SiteId source, SiteId receiver, Duration delay, Duration delay_limit);
-  // Frames arrive `delay` after capture, which meets the deadline, but their instants could not wait for them.
+  // The same for a frame that met the deadline, but whose instant could not wait for it.
   static RefusalDetail make_missed_instants(SiteId source, SiteId receiver, Duration delay);
   // The next instant has no frame of a stream that was delivered `duration` ago.
   static RefusalDetail make_frame_missing(SiteId source, SiteId receiver, Duration duration);
@@ -110,7 +111,7 @@ struct RefusalDetail {
   static RefusalDetail make_no_frames(SiteId source, SiteId receiver, Duration duration);
 
   static RefusalDetail make_camera_offline(SiteId source);
-  // The camera reports that it captures, but publishes no frames.
+  // The camera is connected, but publishes no frames. They may still be in its pipeline.
   static RefusalDetail make_camera_stalled(SiteId source);
   static RefusalDetail make_off_air(SiteId source);
   // The viewer's credential excludes `source`, or has expired.

@@ -40,6 +40,7 @@ bool ConfigFollower::poll_reload() {
     auto [file, apply_files] = loading_file_.get();
     apply_files();
     file.gateway.receive_buffer_size = file_.gateway.receive_buffer_size;
+    file.gateway.baseline_factory = file_.gateway.baseline_factory;
     file_ = std::move(file);
   } catch (const std::runtime_error& error) {
     log_lines_.push_back(fmt::format("reload refused, and the previous settings stay in force: {}", error.what()));

@@ -24,6 +24,7 @@
 #include "platform/files/write_file.h"
 #include "platform/log/log.h"
 #include "platform/runtime/address_text.h"
+#include "platform/runtime/cpu_quota.h"
 #include "platform/runtime/descriptor_limit.h"
 #include "platform/runtime/load_meter.h"
 #include "platform/runtime/process_clock.h"
@@ -159,6 +160,7 @@ class HostedGateway final : public Endpoint {
   }
 
   void run_maintenance(TimePoint now) {
+    if (quota_timer_.poll_expiry(now)) gateway_.set_cpu_quota_period(read_cpu_quota_period());
     if (!is_stop_requested_ && follower_.poll_changes(now)) gateway_.update_config(now, follower_.get_config());
     for (const std::string& line : follower_.take_log_lines()) write_log(now, line);
     for (const std::string& line : air_file_.take_log_lines()) write_log(now, line);
@@ -197,6 +199,7 @@ class HostedGateway final : public Endpoint {
   AirState logged_air_state_;
   uint64_t logged_revocation_version_ = 0;
   TimePoint start_time_;
+  IntervalTimer quota_timer_{2s};
   IntervalTimer maintenance_timer_{kMaintenanceInterval};
   bool is_stop_requested_ = false;
 };
@@ -246,6 +249,7 @@ void check_gateway(const std::filesystem::path& configuration_file, const std::f
 void run_gateway(const GatewayHostOptions& options) {
   block_signals({SIGHUP});  // ExecReload of viewcast-gateway.service waits for this.
   GatewayFile file = load_gateway_file(options.configuration_file);
+  if (is_baseline(file.gateway.policy)) file.gateway.baseline_factory = options.load_baseline_factory(options);
   const Credential credential = load_credential(file, options.configuration_file);
   const std::unique_ptr<SecurityProvider> security = create_tls_security_provider(credential, make_serial_logger());
   UdpHost host({.listen_address = file.listen_address,
@@ -269,7 +273,7 @@ void run_gateway(const GatewayHostOptions& options) {
     raise_descriptor_limit();
     call_with_file_name(options.configuration_file, [&] {
       web_service.emplace(
-          load_web_settings(*file.http, GatewayBrowsers::kMaxSessionCount + kMaxHttpConnectionCount), credential,
+          load_web_settings(*file.http, GatewayBrowsers::kMaxConnectionCount), credential,
           GatewayThread{hosted.get_gateway(), *security, host},
           [&](StatusPoll poll) { return read_status(std::move(poll), hosted.get_gateway(), host); },
           [&](const HttpRequest& request) { return hosted.get_air_endpoint().handle_request(request); },
@@ -290,6 +294,7 @@ void run_gateway(const GatewayHostOptions& options) {
   const TimeSourceReader time_source_reader(file.time, get_state_path(file, options.configuration_file, "time"),
                                             hosted.get_gateway(), host);
   host.run_endpoint(hosted);
+  host.close_task_queue();
   hosted.write_log(read_process_clock(), "stopped");
   if (!options.statistics_file.empty()) write_statistics(options.statistics_file, hosted.get_gateway(), host);
 }

@@ -3,11 +3,15 @@
 
 #include <filesystem>
 
+#include "core/forest/forest_types.h"
+
 namespace viewcast {
 
 struct GatewayHostOptions {
   std::filesystem::path configuration_file;
   std::filesystem::path statistics_file;  // Written on exit, unless empty.
+  // Called only if the file names a baseline policy.
+  BaselineFactory (*load_baseline_factory)(const GatewayHostOptions& options) = nullptr;
 };
 
 // Throws InputError unless the file and its credential are valid and, if `running_file` is not empty, a gateway that

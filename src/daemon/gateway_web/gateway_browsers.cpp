@@ -45,7 +45,9 @@ void GatewayBrowsers::request_status(bool lists_sessions) {
     is_status_pending_ = false;
     auto sessions = lists_sessions ? std::optional(last_hop.list_sessions(kMaxListedSessionCount)) : std::nullopt;
     thread_.host.post_task([&gateway = thread_.gateway, statistics = last_hop.get_statistics(now),
-                            sessions = std::move(sessions)](TimePoint /*now*/) {
+                            is_deferring = hub_.is_deferring_sessions(),
+                            sessions = std::move(sessions)](TimePoint gateway_time) {
+      if (is_deferring) gateway.get_browser_service().record_deferral(gateway_time);
       gateway.get_browser_service().set_statistics(statistics);
       if (sessions) gateway.get_browser_service().set_sessions(*sessions);
     });
@@ -89,7 +91,8 @@ std::unique_ptr<WebSocketHandler> GatewayBrowsers::open_session(const Credential
   ViewerSessionConfig config{.location = SessionLocation::kByRoundTrip,
                              .viewer_name = identity.viewer_name,
                              .address = address,
-                             .is_guest = is_guest || identity.limits != ViewerLimits{}};
+                             .is_guest = is_guest || identity.limits != ViewerLimits{},
+                             .excludes_page_tracks = is_guest && !identity.limits.is_director};
   for (const std::string& site_name : identity.limits.site_names)
     config.permitted_sites.push_back(make_site_id(site_name));
   return hub_.open_session(std::move(config), std::move(notify), make_access_check(credential));

@@ -24,6 +24,8 @@ struct GatewayThread {
 class GatewayBrowsers final : LastHopSink {
  public:
   static constexpr size_t kMaxSessionCount = 4096;
+  // Of the listener. In a full table a new connection replaces the oldest handshake, which is the next to be served.
+  static constexpr size_t kMaxConnectionCount = 2 * kMaxSessionCount;
   // Further browsers of the studio share the guests' bid.
   static constexpr size_t kMaxOwnBidCount = 64;
   // The status lists the oldest sessions.

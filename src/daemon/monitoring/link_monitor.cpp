@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <utility>
+
 #include "daemon/monitoring/problem_tracker.h"
 #include "daemon/monitoring/site_usage.h"
 
@@ -92,6 +94,8 @@ void LinkMonitor::attribute_faults_to_uplinks(SpaceStatus& status) const {
     for (SiteStatus& site : gateway.sites) {
       if (!site.link || !is_uplink_fault(make_site_id(gateway.site_name), site.site)) continue;
       site.link->loss_ratio = 0;
+      gateway.uplink_condition.competing_delay =
+          std::max(gateway.uplink_condition.competing_delay, std::exchange(site.link->condition.competing_delay, 0us));
       const SiteUsage usage(gateway);
       const BitRate other_rate = usage.get_uplink_rate() - usage.get_link_rate(site.site);
       gateway.uplink_capacity = std::min(gateway.uplink_capacity, site.link->capacity + other_rate);

@@ -18,7 +18,7 @@ struct LinkFindings {
 class LinkMonitor {
  public:
   LinkFindings record_status(const SpaceStatus& status);
-  // Replaces the refusals and the loss that `status` attributes to such links by refusals for their uplinks.
+  // Moves the refusals, the loss and the competing traffic that `status` attributes to such links to their uplinks.
   void attribute_faults_to_uplinks(SpaceStatus& status) const;
 
  private:

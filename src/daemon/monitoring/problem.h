@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 #include <string>
 #include <tuple>
 
@@ -31,9 +32,12 @@ enum class Evidence : uint8_t {
 struct ProblemCost {
   uint32_t viewer_count = 0;
   float lost_share_sum = 0;  // Over those viewers, of the share of its view that each loses.
+  // The sites of those viewers. A sibling's history omits them, to limit its size in a large space.
+  std::set<std::string> viewer_site_names;
 
-  void add_viewer(float lost_share) {
+  void add_viewer(const std::string& site_name, float lost_share) {
     ++viewer_count;
+    viewer_site_names.insert(site_name);
     lost_share_sum += std::min(lost_share, 1.0F);
   }
 
@@ -43,7 +47,7 @@ struct ProblemCost {
 struct Problem {
   using Key = std::tuple<std::string, std::string, std::string>;
 
-  std::string kind;  // A snake_case identifier. docs/monitoring.md lists them.
+  std::string kind;  // A snake_case identifier. docs/status-format.md lists them.
   Severity severity = Severity::kWarning;
   std::string site_name;
   std::string subject;  // The camera, viewer, gateway or link. Empty for the site itself.

@@ -92,7 +92,8 @@ class RefusalDiagnosis {
       problem.description =
           fmt::format("{}; {} {}", describe_cause(group.example), format_count(group.streams.size(), "stream"),
                       problem.severity == Severity::kNotice ? "at a lower resolution" : "refused");
-      for (const float lost_share : std::views::values(group.lost_shares)) problem.cost.add_viewer(lost_share);
+      for (const auto& [viewer, lost_share] : group.lost_shares)
+        problem.cost.add_viewer(viewer.first->site_name, lost_share);
     }
     return problems;
   }
@@ -103,7 +104,7 @@ class RefusalDiagnosis {
     Problem problem;
     ViewerRefusal example;
     std::set<StreamId> streams;
-    std::map<const ViewerStatus*, float> lost_shares;
+    std::map<std::pair<const GatewayStatus*, const ViewerStatus*>, float> lost_shares;
   };
 
   [[nodiscard]] const char* get_uplink_remedy(SiteId site) const {
@@ -131,12 +132,20 @@ class RefusalDiagnosis {
     if (is_slow_transfer(refusal.detail) && get_fitting_size(refusal) < get_fitting_size(group.example))
       group.example = refusal;
     group.streams.insert(refusal.track.get_stream());
-    group.lost_shares[refusal.viewer] += refusal.lost_share;
+    group.lost_shares[{refusal.gateway, refusal.viewer}] += refusal.lost_share;
   }
 
   [[nodiscard]] Problem identify_problem(const ViewerRefusal& refusal, Severity severity) const {
     const RefusalDetail& detail = refusal.detail;
     const std::string source_name = names_.get_name(refusal.track.site);
+    if (!names_.contains(refusal.track.site)) {
+      return {"stream_missing",
+              severity,
+              refusal.gateway->site_name,
+              "streams of unknown sites",
+              "",
+              "Correct the site's name in the viewer's ranking, or start that site's gateways."};
+    }
     if (is_slow_transfer(detail)) {
       return {"keyframe_too_large",
               severity,
@@ -197,6 +206,8 @@ class RefusalDiagnosis {
     const RefusalDetail& detail = refusal.detail;
     const std::string site_name = names_.get_name(detail.site);
     const std::string peer_name = names_.get_name(detail.peer_site);
+    if (!names_.contains(refusal.track.site))
+      return fmt::format("viewer {} requests a stream of a site that is not in the space", refusal.viewer->viewer_name);
     if (is_slow_transfer(detail))
       return describe_large_frames(refusal) + ": " + format_refusal_text(detail, site_name, peer_name);
     switch (detail.cause) {

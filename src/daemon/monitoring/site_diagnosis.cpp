@@ -24,6 +24,8 @@ constexpr float kMaxSkippedShare = kMaxLostShare / 2;
 constexpr float kMaxCpuShare = 0.9F;
 // A busy gateway's loop turns every 2 ms.
 constexpr Duration kMaxTimerDelay = 10ms;
+// Cameras start after their gateway, so an outage that ends within this time of that start leaves no event in the log.
+constexpr Duration kCameraStartTimeout = 10s;
 
 // An overloaded gateway mistakes its own delay for a queue in its links, and for loss at its viewers.
 bool is_overloaded(const HostLoad& load) {
@@ -153,7 +155,8 @@ class SiteDiagnosis {
             100 * load.cpu_share, load.timer_delay / 1ms, load.socket_drop_count, SiteMeter::kWindow / 1s),
         "Stop other programs on that machine, give it a faster core, or lower the cameras' rates.");
     for (const ViewerStatus& viewer : gateway_.viewers) {
-      if (is_viewing(viewer) && viewer.quality < 1 - kMaxLostShare) problem.cost.add_viewer(1 - viewer.quality);
+      if (is_viewing(viewer) && viewer.quality < 1 - kMaxLostShare)
+        problem.cost.add_viewer(gateway_.site_name, 1 - viewer.quality);
     }
   }
 
@@ -282,10 +285,12 @@ class SiteDiagnosis {
                               gateway_.deadline / 1ms),
                   kSlowCameraRemedy);
     } else if (!camera.is_publishing) {
-      add_problem("camera_offline", Severity::kWarning, subject,
-                  subject + (camera.is_connected ? " is connected, but publishes nothing" : " is not connected"),
-                  kOfflineCameraRemedy)
-          .evidence = Evidence::kOutage;
+      Problem& problem =
+          add_problem("camera_offline", Severity::kWarning, subject,
+                      subject + (camera.is_connected ? " is connected, but publishes nothing" : " is not connected"),
+                      kOfflineCameraRemedy);
+      problem.evidence = Evidence::kOutage;
+      problem.is_logged = gateway_.uptime > kCameraStartTimeout;
     }
     if (!camera.is_publishing) {
       problems_.back().cost = measure_cost(gateways_, [&](const GatewayStatus& /*viewer_gateway*/, StreamId stream) {
@@ -318,7 +323,7 @@ class SiteDiagnosis {
     for (const GatewayStatus* gateway : gateways_) {
       for (const ViewerStatus& viewer : gateway->viewers) {
         if (const float share = get_explained_share(viewer, site_, camera); share > 0)
-          problems_.back().cost.add_viewer(share);
+          problems_.back().cost.add_viewer(gateway->site_name, share);
       }
     }
   }
@@ -349,7 +354,7 @@ class SiteDiagnosis {
                     subject, viewer.quality, usage_.get_last_hop_rate(viewer).to_mbps(), viewer.capacity.to_mbps()),
         "Unless another problem explains it, check the viewer's Wi-Fi or cable, and the CPU load of viewer and "
         "gateways.")
-        .cost.add_viewer(viewer.lost_share);
+        .cost.add_viewer(gateway_.site_name, viewer.lost_share);
   }
 
   const GatewayStatus& gateway_;

@@ -55,6 +55,7 @@ class SiteNames {
  public:
   explicit SiteNames(const SpaceStatus& status);
   // "#" and the identifier for a site that no gateway names.
+  [[nodiscard]] bool contains(SiteId site) const { return names_.contains(site); }
   [[nodiscard]] std::string get_name(SiteId site) const;
 
  private:

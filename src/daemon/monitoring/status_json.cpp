@@ -52,7 +52,9 @@ Json convert_problems(const std::vector<Problem>& problems, TimePoint now, Durat
                 {"cost", format_cost(problem.cost)},
                 {"viewer_count", problem.cost.viewer_count},
                 {"lost_views", round_to_thousandths(problem.cost.lost_share_sum)},
+                {"viewer_sites", problem.cost.viewer_site_names},
                 {"is_recurring", problem.is_recurring},
+                {"is_recovered", problem.is_recovered},
                 {"since_unix_s", convert_time_point(problem.start_time, unix_offset)},
                 {"duration_s", (problem.end_time.value_or(now) - problem.start_time) / 1s},
                 {"has_ended", problem.end_time.has_value()}};
@@ -99,6 +101,8 @@ class StatusConverter {
     std::map<std::pair<std::string, uint16_t>, std::map<uint8_t, NodesBySite>> trees;
     for (const GatewayStatus* gateway : gateways_) {
       for (const TreeNodeStatus& node : gateway->tree_nodes) {
+        // A request that names a site outside the space has no tree.
+        if (!site_names_.contains(node.track.site)) continue;
         add_node(trees[{get_site_name(node.track.site), node.track.camera_index}][node.track.layer], gateway->site_name,
                  node);
       }

@@ -47,7 +47,7 @@ std::string format_table(std::string_view title, const std::vector<Row>& rows) {
 }
 
 std::string format_state_suffix(const Json& entry) {
-  return entry.at("state") == "flowing" ? "" : ":" + get_text(entry.at("state"));
+  return entry.at("state") == "flowing" ? "" : fmt::format(":{}", get_text(entry.at("state")));
 }
 
 // "nyc > (lon > ber, sao)". Each node is printed once, so reports from different moments cannot cause a cycle.

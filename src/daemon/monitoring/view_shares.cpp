@@ -47,7 +47,7 @@ ProblemCost measure_cost(const std::vector<const GatewayStatus*>& gateways, cons
       for (size_t index = 0; !viewer.is_paused && index < viewer.streams.size(); ++index) {
         if (is_lost(*gateway, viewer.streams[index].stream)) lost_share += get_stream_share(viewer, index);
       }
-      if (lost_share > 0) cost.add_viewer(lost_share);
+      if (lost_share > 0) cost.add_viewer(gateway->site_name, lost_share);
     }
   }
   return cost;

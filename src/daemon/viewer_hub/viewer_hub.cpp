@@ -128,6 +128,12 @@ std::optional<SessionEndReason> ViewerHub::find_refusal() const {
   return drain_reason_ ? drain_reason_ : last_hop_.find_refusal();
 }
 
+bool ViewerHub::is_deferring_sessions() const {
+  constexpr Duration kMaxHandshakeDelay = 100ms;
+  constexpr Duration kMaxRetryDelay = 3s;  // Of a refused browser.
+  return loop_.get_handshake_delay() > kMaxHandshakeDelay || read_process_clock() < cpu_full_time_ + kMaxRetryDelay;
+}
+
 ViewerHubStatus ViewerHub::get_status() const {
   const std::scoped_lock lock(mutex_);
   return status_;
@@ -197,6 +203,7 @@ void ViewerHub::measure_load(TimePoint now) {
   const Duration idle_time = loop_.get_idle_time();
   last_hop_.record_cpu_load(now, compute_busy_share(idle_time - std::exchange(idle_time_at_load_time_, idle_time),
                                                     now - std::exchange(load_time_, now)));
+  if (find_refusal() == SessionEndReason::kCpuFull) cpu_full_time_ = now;
   if (now < status_time_ + kStatusInterval) return;
   check_access(now);
   const LastHopStatistics statistics = last_hop_.get_statistics(now);

@@ -55,6 +55,8 @@ class ViewerHub {
 
   // Why open_session would refuse an outside session now.
   [[nodiscard]] std::optional<SessionEndReason> find_refusal() const;
+  // Whether a lack of CPU time delays new sessions, or has refused some that have yet to retry.
+  [[nodiscard]] bool is_deferring_sessions() const;
   // If the hub is full or drains, the handler sends the reason and closes. `has_access` may be empty.
   std::unique_ptr<WebSocketHandler> open_session(ViewerSessionConfig config, WebSocketNotifier notify,
                                                  AccessCheck has_access);
@@ -84,6 +86,7 @@ class ViewerHub {
   bool is_turn_requested_ = false;
   std::optional<SessionEndReason> drain_reason_;
   TimePoint timer_time_ = kNever;
+  TimePoint cpu_full_time_ = kDistantPast;  // When find_refusal last gave kCpuFull.
   TimePoint load_time_;
   Duration idle_time_at_load_time_{};
   TimePoint status_time_;

@@ -5,19 +5,9 @@
 // last 5 s. Each rule has a margin for the error of that measurement.
 #pragma once
 
-#include "lab/checker/network_timeline.h"
-#include "lab/checker/path_delays.h"
-#include "lab/checker/run_index.h"
+#include "lab/checker/claim_truth.h"
 
 namespace viewcast::checker {
-
-struct RefusalClaim {
-  const scenario::Viewer& viewer;
-  const StreamRecord& stream;  // Of a camera that exists.
-  const history::StreamStatus& status;
-  Duration status_time;
-  Duration time;  // At which the status still stands.
-};
 
 class CauseOracle {
  public:
@@ -28,19 +18,11 @@ class CauseOracle {
   [[nodiscard]] std::string find_refutation(const RefusalClaim& claim) const;
 
  private:
-  class Query;
-
-  struct Request {
-    Interval interval;
-    Ranking ranking;
-  };
-
   const RunIndex& run_;
   const history::RunHistory& history_;
   NetworkTimeline network_;
   PathDelays& path_delays_;
-  // By the site of the viewer. Each viewer that uses an access line needs its own copies, and has a further entry.
-  std::vector<std::vector<Request>> requests_;
+  SiteRequests requests_;
 };
 
 }  // namespace viewcast::checker

@@ -166,6 +166,15 @@ Interval get_event_interval(const Scenario& scenario, size_t event_index) {
   return {start, is_momentary ? start : kForever};
 }
 
+std::vector<Duration> list_change_times(const Scenario& scenario) {
+  std::vector<Duration> times;
+  for (size_t index = 0; index < scenario.events.size(); ++index) {
+    const Interval interval = get_event_interval(scenario, index);
+    times.insert(times.end(), {interval.start, interval.start + kMaxStopTime, interval.end});
+  }
+  return times;
+}
+
 ViewerClock::ViewerClock(const Scenario& scenario, size_t viewer_index,
                          const std::vector<history::ViewerEvent>& events) {
   for (size_t index = 0; index < scenario.events.size(); ++index) {

@@ -27,6 +27,9 @@ inline constexpr Duration kLongPipelineDelay = 1s;
 // From the event's start to the end of its effect.
 Interval get_event_interval(const scenario::Scenario& scenario, size_t event_index);
 
+// The times at which an event starts, takes effect or ends, in no order.
+std::vector<Duration> list_change_times(const scenario::Scenario& scenario);
+
 // Measures a viewer's timing obligations.
 class ViewerClock {
  public:

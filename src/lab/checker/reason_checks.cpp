@@ -12,8 +12,6 @@ namespace {
 // Up to this error, time references prove the window of triggered cameras.
 constexpr double kMaxProvingErrorMs = 5;
 constexpr Duration kStatusSampleInterval = 100ms;
-// Not longer than the shortest fault that matters.
-constexpr Duration kTruthSampleInterval = 10ms;
 
 constexpr std::array<std::pair<std::string_view, std::string_view>, 22> kCauseReasonPairs{{
     {"uplink_full", "bandwidth"},
@@ -39,6 +37,16 @@ constexpr std::array<std::pair<std::string_view, std::string_view>, 22> kCauseRe
     {"camera_stalled", "unreachable"},
     {"cpu_full", "bandwidth"},
 }};
+
+// Whether `status` has the cause off_air, and the camera recorded a frame as off the air between `start_time` and
+// `end_time`. An operator gives air commands during a testbed run, so the scenario does not contain them.
+bool is_confirmed_off_air(const StreamRecord& stream, const history::StreamStatus& status, Duration start_time,
+                          Duration end_time) {
+  if (status.detail.cause != "off_air") return false;
+  const auto first = std::ranges::lower_bound(stream.frames, start_time, {}, &history::CapturedFrame::capture_time);
+  const auto last = std::ranges::upper_bound(stream.frames, end_time, {}, &history::CapturedFrame::capture_time);
+  return std::any_of(first, last, [](const history::CapturedFrame* frame) { return frame->is_off_air; });
+}
 
 class ReasonCheck final : public ViewerObserver {
  public:
@@ -71,7 +79,11 @@ class ReasonCheck final : public ViewerObserver {
  private:
   [[nodiscard]] bool has_cause(StreamIndex stream, const history::StreamStatus& status) const {
     const scenario::Scenario& scenario = state_.run.get_scenario();
-    if (status.reason == "offline") return has_offline_cause(scenario, status.stream, state_.now);
+    if (status.reason == "offline") {
+      return has_offline_cause(scenario, status.stream, state_.now) ||
+             is_confirmed_off_air(state_.run.get_stream(stream), status, state_.now - kReasonDelay,
+                                  state_.now + kReasonDelay);
+    }
     if (status.reason == "unsynchronized") {
       const auto may_exceed_window = [](const scenario::Site& site) {
         return site.rig || site.wall_clock_error_ms > kMaxProvingErrorMs;
@@ -162,16 +174,17 @@ class StandingStatusCheck final : public ViewerObserver {
         state_.clock.get_running_time(start_time, time) < kReasonDelay)
       return;
     const auto report_if_always = [&](const char* kind, auto is_false) {
-      for (Duration sample_time = time; sample_time >= start_time; sample_time -= kTruthSampleInterval) {
-        if (!(this->*is_false)(stream, status, sample_time)) return;
-      }
+      const auto is_false_at = [&](Duration moment) { return (this->*is_false)(stream, status, moment); };
+      if (!is_false_at(time) || !std::ranges::all_of(list_span_middles(record, {start_time, time}), is_false_at))
+        return;
       reported_.insert(&status);
       add_violation(state_.report, {kind, state_.viewer.name, time,
                                     fmt::format(R"({} stands "{}" with the cause "{}" at "{}", false for 2 s)",
                                                 record.name, status.is_granted ? "granted" : status.reason,
                                                 status.detail.cause, status.detail.site)});
     };
-    report_if_always("rank_order.false_reason", &StandingStatusCheck::is_reason_false);
+    if (status.reason != "offline" || !is_confirmed_off_air(record, status, start_time, time))
+      report_if_always("rank_order.false_reason", &StandingStatusCheck::is_reason_false);
     // A busy machine can cause what the scenario does not, so only a lasting detail counts.
     if (status_times_.at(stream) <= start_time)
       report_if_always("rank_order.detail", &StandingStatusCheck::is_detail_false);
@@ -185,6 +198,23 @@ class StandingStatusCheck final : public ViewerObserver {
     add_violation(state_.report, {"rank_order.false_cause", state_.viewer.name, time,
                                   fmt::format(R"({} stands refused with the cause "{}" at "{}", but {})", record.name,
                                               status.detail.cause, status.detail.site, refutation)});
+  }
+
+  // One time in each span of `interval` in which is_reason_false and is_detail_false are constant for the stream.
+  [[nodiscard]] std::vector<Duration> list_span_middles(const StreamRecord& record, const Interval& interval) const {
+    std::vector<Duration> times = list_change_times(scenario_);
+    for (const scenario::CameraSettings& settings : record.camera.get_entries()) {
+      times.insert(times.end(), {settings.start_time, settings.start_time + scenario_.get_deadline(state_.viewer)});
+      for (const scenario::CameraSettings& other : record.camera.get_entries())
+        times.push_back(settings.start_time + other.publish_delay);
+    }
+    std::erase_if(times, [&](Duration time) { return !interval.contains(time); });
+    std::set<Duration> limits(times.begin(), times.end());
+    limits.insert({interval.start, interval.end});
+    std::vector<Duration> middles;
+    for (auto limit = limits.begin(); std::next(limit) != limits.end(); ++limit)
+      middles.push_back((*limit + *std::next(limit)) / 2);
+    return middles;
   }
 
   [[nodiscard]] double get_path_delay_ms(size_t source_index, Duration time) const {

@@ -41,10 +41,12 @@ scenario::Scenario add_power_cut(scenario::Scenario schedule) {
   return schedule;
 }
 
-// The first gateway of the site that runs at the end and has no lasting cut from another site, if there is one.
+// The first gateway of the site that runs at the end and has no lasting cut from another site, if there is one. It must
+// also reach its siblings or its cameras, because only they can confirm a request.
 std::optional<uint16_t> find_intact_gateway(const scenario::Scenario& schedule, size_t site_index) {
   for (int index = 0; index < schedule.sites[site_index].gateway_count; ++index) {
-    if (!may_lose_other_site(schedule, site_index, index)) return index;
+    if (!may_lose_other_site(schedule, site_index, index) && !may_lose_own_site(schedule, site_index, index))
+      return index;
   }
   return std::nullopt;
 }
@@ -155,6 +157,17 @@ GatewayStatus get_studio_status(const simulator::Simulation& simulation, const A
   return gateway != nullptr ? simulation.get_gateway_status(run.studio_index, *gateway) : GatewayStatus{};
 }
 
+// No request reaches an active gateway that has lost its siblings and cameras, and it has nothing to send.
+bool is_still_off_air(const scenario::Scenario& schedule, const simulator::Simulation& simulation, const AirRun& run) {
+  for (int index = 0; index < schedule.sites[run.studio_index].gateway_count; ++index) {
+    const Gateway* gateway = simulation.find_gateway(run.studio_index, index);
+    if (gateway == nullptr || !gateway->is_active()) continue;
+    if (index == run.requests.back().gateway_index || !may_lose_own_site(schedule, run.studio_index, index))
+      return simulation.get_gateway_status(run.studio_index, *gateway).is_off_air;
+  }
+  return false;
+}
+
 // The cameras' marks may hide such a gateway's error from every viewer's history.
 std::optional<std::string> find_forgotten_off(const simulator::Simulation& simulation, const AirRun& run) {
   const GatewayStatus status = get_studio_status(simulation, run);
@@ -186,7 +199,7 @@ std::optional<Verdict> check_air_promise(const scenario::Scenario& original_sche
   if (const auto leak = find_leak(schedule, run, history)) return Verdict{"air.leak", *leak};
   // Without an intact gateway the request may fail, but a confirmed one is in force.
   const bool is_stuck = run.requests.back().confirmation_time
-                            ? get_studio_status(simulation, run).is_off_air
+                            ? is_still_off_air(schedule, simulation, run)
                             : find_intact_gateway(schedule, run.studio_index).has_value();
   if (is_stuck) {
     return Verdict{"air.stuck", fmt::format("the last air on at {} is not confirmed or not in force",

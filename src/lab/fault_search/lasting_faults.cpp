@@ -133,6 +133,15 @@ bool may_lose_other_site(const Scenario& scenario, size_t site_index, int gatewa
          });
 }
 
+bool may_lose_own_site(const Scenario& scenario, size_t site_index, int gateway_index) {
+  return has_lasting_sibling_cut(scenario, site_index) &&
+         has_endless_event<CutGateway>(scenario, [&](const CutGateway& cut) {
+           return !cut.peer_gateway &&
+                  (cut.peers == CutGateway::Peers::kClients || cut.peers == CutGateway::Peers::kCameras) &&
+                  may_hit_gateway(cut, site_index, gateway_index);
+         });
+}
+
 bool has_lasting_sibling_cut(const Scenario& scenario, size_t site_index) {
   return has_endless_event<CutGateway>(scenario, [&](const CutGateway& cut) {
     return cut.site_index == site_index && cut.peer_gateway && cut.peer_gateway->site_index == site_index;

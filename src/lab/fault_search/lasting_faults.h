@@ -29,6 +29,9 @@ bool is_gateway_lost(const scenario::Scenario& scenario, size_t site_index, int 
 // Whether the gateway may be cut from a single gateway of another site for the rest of the run.
 bool has_lasting_remote_cut(const scenario::Scenario& scenario, size_t site_index, int gateway_index);
 
+// Whether the gateway may be cut from both a sibling and the site's cameras for the rest of the run.
+bool may_lose_own_site(const scenario::Scenario& scenario, size_t site_index, int gateway_index);
+
 // Whether the gateway may be down, or cut from at least one gateway of another site, for the rest of the run.
 bool may_lose_other_site(const scenario::Scenario& scenario, size_t site_index, int gateway_index);
 

@@ -32,6 +32,7 @@ struct CapturedFrame {
   std::vector<CapturedLayer> upper_layers;
   // Identifies the camera's process: when it started, or 0 if that was before time 0.
   Duration process_start_time{};
+  bool is_off_air = false;  // The publisher's tally light, when it published the frame.
 
   [[nodiscard]] size_t get_layer_count() const { return 1 + upper_layers.size(); }
   [[nodiscard]] CapturedLayer get_layer(size_t layer) const {

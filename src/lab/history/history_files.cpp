@@ -284,6 +284,7 @@ std::string format_line(const CapturedFrame& frame) {
   }
   if (frame.process_start_time != 0us)
     text += fmt::format(R"(,"process_start_us":{})", frame.process_start_time.count());
+  if (frame.is_off_air) text += R"(,"off_air":true)";
   return text + "}\n";
 }
 
@@ -299,6 +300,7 @@ CapturedFrame parse_camera_line(std::string_view line) {
                       base.is_keyframe};
   for (const Json& layer : get_optional_array(object, "upper_layers")) frame.upper_layers.push_back(parse_layer(layer));
   if (object.contains("process_start_us")) frame.process_start_time = Duration(get_integer(object, "process_start_us"));
+  frame.is_off_air = object.contains("off_air") && get_boolean(object, "off_air");
   return frame;
 }
 

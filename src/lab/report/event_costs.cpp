@@ -160,7 +160,8 @@ std::vector<EventGroup> compute_event_costs(const scenario::Scenario& scenario,
     const Incident& incident = incidents[index];
     EventGroup& group = groups[index];
     group = {.time_s = incident.events.front()->time_s,
-             .has_fault = is_fault(*incident.events.front()),
+             .fault_count = static_cast<size_t>(
+                 std::ranges::count_if(incident.events, [](const scenario::Event* event) { return is_fault(*event); })),
              .view_change_burst = find_view_change_burst(incident, view_changes_by_second)};
     for (const scenario::Event* event : incident.events) group.descriptions.push_back(describe_event(scenario, *event));
     if (incident.start_second >= 2 && incident.start_second < qualities.size())

@@ -25,10 +25,12 @@ struct EventCost {
 struct EventGroup {
   double time_s = 0;                      // Of its first event.
   std::vector<std::string> descriptions;  // Faults first.
-  bool has_fault = false;                 // Otherwise its events only change settings.
+  size_t fault_count = 0;                 // The other events only change settings.
   // The view changes per second around its drop, if they were at least twice the run's median. They share its cost.
   std::optional<double> view_change_burst;
   std::optional<EventCost> cost;  // Absent without a reference second.
+
+  [[nodiscard]] bool has_fault() const { return fault_count > 0; }
 };
 
 std::string describe_event(const scenario::Scenario& scenario, const scenario::Event& event);

@@ -32,6 +32,23 @@ std::string format_cost_cells(const EventGroup& group) {
                      cost->lowest_quality, recovery);
 }
 
+// Drifting links change their settings many times a second, so a row with a fault only counts those changes.
+std::string format_descriptions(const EventGroup& group) {
+  constexpr size_t kMaxDescriptionCount = 3;
+  const size_t event_count = group.descriptions.size();
+  const size_t main_count = group.has_fault() && event_count > kMaxDescriptionCount ? group.fault_count : event_count;
+  std::string html;
+  for (const std::string& description :
+       std::views::take(group.descriptions, std::min(main_count, kMaxDescriptionCount)))
+    html += "<div>" + escape_html(description) + "</div>";
+  if (main_count > kMaxDescriptionCount)
+    html += fmt::format("<div>and {} more</div>", main_count - kMaxDescriptionCount);
+  if (main_count < event_count)
+    html += fmt::format("<small>Changes of settings in the same seconds, which may share the cost: {}</small>",
+                        event_count - main_count);
+  return html;
+}
+
 }  // namespace
 
 std::string format_verdict(const checker::Report& report, const std::vector<std::string>& warnings) {
@@ -108,7 +125,7 @@ EventSelection select_event_groups(const scenario::Scenario& scenario, std::vect
   selection.omitted_event_count = std::ranges::count_if(
       scenario.events, [&](const scenario::Event& event) { return event.time_s < scenario.duration_s; });
   for (EventGroup& group : groups) {
-    if (std::cmp_less(std::ranges::count(selection.groups, group.has_fault, &EventGroup::has_fault),
+    if (std::cmp_less(std::ranges::count(selection.groups, group.has_fault(), &EventGroup::has_fault),
                       kMaxRowCountPerKind)) {
       selection.omitted_event_count -= group.descriptions.size();
       selection.groups.push_back(std::move(group));
@@ -120,7 +137,6 @@ EventSelection select_event_groups(const scenario::Scenario& scenario, std::vect
 }
 
 std::string format_event_table(const EventSelection& selection) {
-  constexpr size_t kMaxDescriptionCount = 3;
   std::string html =
       "<p>The costliest first. A cost is in points of the run's view quality: the shortfall from the seconds before, "
       "until "
@@ -130,10 +146,7 @@ std::string format_event_table(const EventSelection& selection) {
       "<table><tr><th>#</th><th>Event</th><th>Cost</th><th>Quality before</th><th>Lowest</th><th>Recovery</th></tr>\n";
   for (size_t number = 1; const EventGroup& group : selection.groups) {
     html += fmt::format(R"(<tr><th>{}</th><td class="name">)", number++);
-    for (const std::string& description : std::views::take(group.descriptions, kMaxDescriptionCount))
-      html += "<div>" + escape_html(description) + "</div>";
-    if (group.descriptions.size() > kMaxDescriptionCount)
-      html += fmt::format("<div>and {} more</div>", group.descriptions.size() - kMaxDescriptionCount);
+    html += format_descriptions(group);
     if (group.view_change_burst) {
       html += fmt::format("<div><b>A burst of view changes, {:g} a second, may have caused this drop.</b></div>",
                           *group.view_change_burst);

@@ -6,6 +6,7 @@
 #include <numbers>
 
 #include "core/base/error.h"
+#include "lab/baselines/baseline_policies.h"
 #include "lab/scenario/geometry.h"
 
 namespace viewcast::scenario {
@@ -68,6 +69,7 @@ GatewayConfig make_gateway_config(const Scenario& scenario, size_t site_index, i
   config.deadline = from_milliseconds(scenario.deadline_ms);
   config.frames_per_second = static_cast<float>(scenario.stream.fps);
   config.policy = get_policy(scenario);
+  config.baseline_factory = make_baseline_policy;
   for (size_t peer_index = 0; peer_index < scenario.sites.size(); ++peer_index) {
     const Site& peer = scenario.sites[peer_index];
     if (peer_index == site_index || peer.is_behind_nat || peer.is_edge()) continue;

@@ -23,7 +23,8 @@ struct SimulatedCertificate {
 
   static auto tie_fields(auto& self) {
     return std::tie(self.space_id, self.identity.role, self.identity.site_name, self.identity.index,
-                    self.identity.viewer_name, self.identity.limits.site_names, self.expiry_time_s);
+                    self.identity.viewer_name, self.identity.limits.site_names, self.expiry_time_s,
+                    self.identity.limits.is_director);
   }
 };
 

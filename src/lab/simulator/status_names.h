@@ -1,6 +1,8 @@
 // Names for the identifiers in a GatewayStatus.
 #pragma once
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <array>
 #include <string>
@@ -22,8 +24,7 @@ inline std::string get_site_name(const GatewayStatus& status, SiteId site) {
 
 // "SITE/INDEX" for layer 0, and "SITE/INDEX#LAYER" for the others.
 inline std::string format_track_name(const std::string& site_name, TrackId track) {
-  return site_name + "/" + std::to_string(track.camera_index) +
-         (track.layer > 0 ? "#" + std::to_string(track.layer) : "");
+  return fmt::format("{}/{}{}", site_name, track.camera_index, track.layer > 0 ? fmt::format("#{}", track.layer) : "");
 }
 
 inline std::string get_track_name(const GatewayStatus& status, TrackId track) {

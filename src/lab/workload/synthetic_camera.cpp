@@ -91,13 +91,16 @@ void SyntheticCamera::publish_frame(const Capture& capture) {
     records.push_back({compute_digest(payload), static_cast<uint32_t>(payload.size()), is_keyframe});
     layers.push_back({payload.data(), payload.size(), is_keyframe});
   }
+  viewcast_publisher_status status{};
+  check_result(viewcast_publisher_get_status(publisher_, &status));
   host_.record_frame({.stream = stream_name_,
                       .capture_time = capture.true_capture_time,
                       .digest = records.front().digest,
                       .size = records.front().size,
                       .is_keyframe = records.front().is_keyframe,
                       .upper_layers = {records.begin() + 1, records.end()},
-                      .process_start_time = start_time_});
+                      .process_start_time = start_time_,
+                      .is_off_air = status.is_off_air});
   const viewcast_outgoing_frame frame{.payload = layers.front().payload,
                                       .payload_size = layers.front().payload_size,
                                       .capture_time_us = capture.capture_time_us,

@@ -2,6 +2,8 @@
 //
 // When the table is full, a new connection replaces the oldest one of the client address that has the most. A WebSocket
 // has passed the access policy, and is replaced only once it is closing.
+//
+// Finding that connection takes a pass over the table, so one pass selects the next 3% of the table in order.
 #pragma once
 
 #include <functional>
@@ -28,9 +30,11 @@ class ConnectionTable {
 
  private:
   bool evict_connection();
+  void select_evicted_slots();
 
   size_t max_connection_count_;
-  std::vector<std::weak_ptr<ConnectionSlot>> slots_;  // Oldest first.
+  std::vector<std::weak_ptr<ConnectionSlot>> slots_;           // Oldest first.
+  std::vector<std::weak_ptr<ConnectionSlot>> selected_slots_;  // For eviction, from the last on.
 };
 
 }  // namespace viewcast

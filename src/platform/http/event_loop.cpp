@@ -27,7 +27,7 @@ void EventLoop::Implementation::destroy_tasks() {
 }
 
 void EventLoop::Implementation::post_background_task(BackgroundKind kind, Task task) {
-  background_tasks_.at(static_cast<size_t>(kind)).push_back(std::move(task));
+  background_tasks_.at(static_cast<size_t>(kind)).push_back({read_steady_clock(), std::move(task)});
 }
 
 void EventLoop::Implementation::run_cycle() {
@@ -48,8 +48,8 @@ void EventLoop::Implementation::run_cycle() {
 }
 
 void EventLoop::Implementation::run_background_task() {
-  std::deque<Task>& tasks = background_tasks_[background_tasks_[0].empty() ? 1 : 0];
-  const Task task = std::move(tasks.front());
+  std::deque<BackgroundTask>& tasks = background_tasks_[background_tasks_[0].empty() ? 1 : 0];
+  const Task task = std::move(tasks.front().run);
   tasks.pop_front();
   task();
 }
@@ -71,6 +71,14 @@ void EventLoop::set_timer(Duration delay, Task task) {
 
 Duration EventLoop::get_idle_time() const {
   return implementation_->idle_time_;
+}
+
+Duration EventLoop::get_handshake_delay() const {
+  Duration delay{};
+  for (const auto& tasks : implementation_->background_tasks_) {
+    if (!tasks.empty()) delay = std::max(delay, read_steady_clock() - tasks.front().post_time);
+  }
+  return delay;
 }
 
 }  // namespace viewcast

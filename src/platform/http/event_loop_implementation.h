@@ -40,6 +40,11 @@ class EventLoop::Implementation : public boost::asio::io_context {
  private:
   friend class EventLoop;
 
+  struct BackgroundTask {
+    TimePoint post_time;
+    Task run;
+  };
+
   [[nodiscard]] bool has_background_task() const {
     return !background_tasks_[0].empty() || !background_tasks_[1].empty();
   }
@@ -48,7 +53,7 @@ class EventLoop::Implementation : public boost::asio::io_context {
   void run_cycle();
 
   LoopTimer timer_{get_executor()};
-  std::array<std::deque<Task>, 2> background_tasks_;  // By BackgroundKind.
+  std::array<std::deque<BackgroundTask>, 2> background_tasks_;  // By BackgroundKind.
   Duration idle_time_{};
 };
 

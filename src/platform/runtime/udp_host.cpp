@@ -92,10 +92,17 @@ class UdpHost::Implementation {
     timer_.set_time(next_time_);
   }
 
+  void close_task_queue() {
+    std::vector<Task> tasks;  // Destroyed after the lock's release.
+    const std::scoped_lock lock(task_mutex_);
+    is_task_queue_closed_ = true;
+    tasks.swap(tasks_);
+  }
+
   bool post_task(Task task) {
     {
       const std::scoped_lock lock(task_mutex_);
-      if (tasks_.size() >= kMaxPendingTaskCount) return false;
+      if (is_task_queue_closed_ || tasks_.size() >= kMaxPendingTaskCount) return false;
       tasks_.push_back(std::move(task));
     }
     wake_loop();
@@ -206,6 +213,7 @@ class UdpHost::Implementation {
   std::atomic<bool> is_wakeup_pending_ = false;
   std::mutex task_mutex_;
   std::vector<Task> tasks_;
+  bool is_task_queue_closed_ = false;
   FileDescriptor signals_;
   std::map<int, Task> signal_handlers_;
 };
@@ -256,6 +264,10 @@ void UdpHost::run_endpoint(Endpoint& endpoint) {
 void UdpHost::request_stop() {
   implementation_->is_stop_requested = true;
   implementation_->wake_loop();
+}
+
+void UdpHost::close_task_queue() {
+  implementation_->close_task_queue();
 }
 
 bool UdpHost::post_task(Task task) {

@@ -64,8 +64,10 @@ class UdpHost final : public DatagramSink {
   // Thread-safe.
   void request_stop();
   // Thread-safe. Runs `task` on the loop's thread, in order of posting, before the next advance. Returns false, and
-  // drops the task, if kMaxPendingTaskCount tasks are waiting.
+  // drops the task, if kMaxPendingTaskCount tasks are waiting or the queue is closed.
   bool post_task(Task task);
+  // Thread-safe. Drops the waiting tasks and all later ones, so that no thread waits for a loop that has ended.
+  void close_task_queue();
   // Thread-safe. Makes the loop call advance soon.
   void request_advance();
   // Thread-safe. The same without a wakeup: if the loop is idle, the calling thread receives, advances and sends.

@@ -39,6 +39,7 @@ struct viewcast_track_client {  // NOLINT(readability-identifier-naming): a type
   bool is_message_private = false;
   std::deque<std::pair<TrackStrings, viewcast_track_info>> tracks;
   std::vector<const viewcast_track_info*> track_pointers;
+  std::vector<std::string_view> closed_track_names;  // They point into `tracks`.
   std::vector<std::string> site_names;
   std::vector<const char*> site_name_pointers;
 };
@@ -142,6 +143,7 @@ viewcast_result viewcast_track_client_list_tracks(viewcast_track_client* client,
     const std::optional<DataCatalog>& catalog = client->endpoint.get_subscriber().get_catalog();
     client->tracks.clear();
     client->track_pointers.clear();
+    client->closed_track_names.clear();
     for (const DataRoute& route : catalog ? std::span(catalog->routes) : std::span<const DataRoute>()) {
       auto& [strings, info] = client->tracks.emplace_back(TrackStrings(route.descriptor), viewcast_track_info{});
       info = {.track = strings.name.c_str(),
@@ -161,6 +163,7 @@ viewcast_result viewcast_track_client_list_tracks(viewcast_track_client* client,
         info.idle_report_sequence = report->last_sequence;
       }
       client->track_pointers.push_back(&info);
+      if (route.descriptor.is_closed) client->closed_track_names.push_back(strings.name);
     }
     require_argument(tracks, "tracks") = client->track_pointers.data();
     require_argument(track_count, "track_count") = client->track_pointers.size();
@@ -260,4 +263,8 @@ uint64_t viewcast::count_unacknowledged_messages(viewcast_track_client& client) 
 
 bool viewcast::is_last_message_private(viewcast_track_client& client) {
   return client.is_message_private;
+}
+
+bool viewcast::is_listed_track_closed(viewcast_track_client& client, std::string_view track_name) {
+  return std::ranges::count(client.closed_track_names, track_name) > 0;
 }

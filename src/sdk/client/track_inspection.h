@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 #include "viewcast/tracks.h"
 
@@ -13,5 +14,7 @@ uint64_t count_unacknowledged_messages(viewcast_track_client& client);
 bool is_site_off_air(viewcast_track_client& client);
 // Whether the message that was polled last, of a reliable subscription, was published off the air.
 bool is_last_message_private(viewcast_track_client& client);
+// DataTrackDescriptor::is_closed of "SITE/NAME", as of the last call of viewcast_track_client_list_tracks.
+bool is_listed_track_closed(viewcast_track_client& client, std::string_view track_name);
 
 }  // namespace viewcast

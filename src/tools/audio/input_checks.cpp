@@ -13,7 +13,7 @@ namespace viewcast::audio {
 namespace {
 
 // Random bytes have a residual of 18,900, and 32-bit samples 13,400. Cymbals and snares that peak at full scale reach
-// 11,000 (journal/bug-audio-send-mutes-cymbals.md).
+// 11,000 (journal/bugs/bug-audio-send-mutes-cymbals.md).
 constexpr double kMaxResidual = 12'000;
 // Those formats also cover the whole range of a sample: 8% of random values exceed this magnitude.
 constexpr int kMinNoisePeak = 30'000;

@@ -24,6 +24,10 @@ struct Bundle {
   Identity identity;
 };
 
+fs::path read_path(const TomlField& field, const fs::path& directory) {
+  return FileContext{.directory = directory}.read_path(field);
+}
+
 Bundle load_bundle(const TomlField& field, const fs::path& directory) try {
   const fs::path bundle = directory / field.read_string();
   std::istringstream words(read_file(bundle / "options", kMaxFileSize));
@@ -40,9 +44,9 @@ Bundle load_bundle(const TomlField& field, const fs::path& directory) try {
 }
 
 DirectorySource read_directory_source(const TomlField& table, const fs::path& directory) {
-  DirectorySource source{.options = {.path = directory / table.get_field("directory").read_string()}};
+  DirectorySource source{.options = {.path = read_path(table.get_field("directory"), directory)}};
   if (const auto field = table.find_field("intrinsics_file"))
-    source.options.intrinsics_file = directory / field->read_string();
+    source.options.intrinsics_file = read_path(*field, directory);
   if (const auto field = table.find_field("depth_unit_meters"))
     source.options.depth_unit_meters = static_cast<float>(field->read_number(1e-6, 0.065));
   if (const auto field = table.find_field("frames_per_second"))
@@ -92,7 +96,7 @@ void read_source(const TomlField& table, const fs::path& directory, RigCamera& c
     camera.source = source;
   } else if (const auto pipe = table.find_field("pipe")) {
     check_keys({"pipe", "capture_delay_ms", "max_capture_delay_ms"});
-    const fs::path path = pipe->read_string() == "-" ? fs::path() : directory / pipe->read_string();
+    const fs::path path = pipe->read_string() == "-" ? fs::path() : read_path(*pipe, directory);
     if (!path.empty() && !fs::is_fifo(path)) pipe->reject_value(R"(expected "-" or a FIFO, which mkfifo creates)");
     camera.source = PipeSource{path};
   } else {
@@ -173,7 +177,7 @@ RigFile load_rig_file(const fs::path& path) {
   document.check_table({"cameras", "cameras_file", "dancers_bundle", "volume_min_meters", "volume_max_meters"});
   const fs::path directory = path.parent_path();
   RigFile rig{.path = path, .volume = read_volume(document), .cameras_file = directory / "cameras.toml"};
-  if (const auto field = document.find_field("cameras_file")) rig.cameras_file = directory / field->read_string();
+  if (const auto field = document.find_field("cameras_file")) rig.cameras_file = read_path(*field, directory);
   if (rig.cameras_file.lexically_normal() == path.lexically_normal())
     throw InputError(fmt::format("{}: the calibration is stored under this name; rename the rig file", path.string()));
   for (const TomlField& table : document.get_field("cameras").read_array(1, kMaxCameraCount)) {

@@ -3,3 +3,6 @@ viewcast_add_program(viewcast
           viewcast_gateway_host
           viewcast_http viewcast_log viewcast_monitoring viewcast_music viewcast_osc_bridge viewcast_recording viewcast_runtime viewcast_security viewcast_session viewcast_space
           viewcast_stream_io viewcast_takes viewcast_tickets viewcast_view)
+# viewcast-lab has these commands too, since every process of a testbed run is one of its subcommands.
+add_library(viewcast_cli INTERFACE)
+target_sources(viewcast_cli INTERFACE ${CMAKE_CURRENT_SOURCE_DIR}/gateway_command.cpp ${CMAKE_CURRENT_SOURCE_DIR}/edge_command.cpp)

@@ -1,4 +1,5 @@
-#include "daemon/gateway_host/gateway_host.h"
+#include "tools/cli/gateway_command.h"
+
 #include "daemon/gateway_host/reload_signal.h"
 #include "tools/command_line/command.h"
 
@@ -7,6 +8,7 @@ namespace {
 
 void add_gateway_command(CLI::App& application) {
   const auto options = std::make_shared<GatewayHostOptions>();
+  options->load_baseline_factory = load_baseline_factory;
   CLI::App* command =
       application.add_subcommand("gateway", "Run one gateway of a site until SIGTERM; SIGHUP reloads its file");
   command->add_option("file", options->configuration_file, "The gateway's TOML file")->required();

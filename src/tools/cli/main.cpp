@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <span>
 
+#include "tools/cli/gateway_command.h"
 #include "tools/command_line/command.h"
 
 namespace viewcast {
@@ -69,6 +70,16 @@ int execute_program(const char* name, char** arguments) {
 }
 
 }  // namespace
+
+BaselineFactory load_baseline_factory(const GatewayHostOptions& options) {
+  std::string command = "gateway";
+  std::string file = options.configuration_file;
+  std::string statistics_option = "--statistics-file";
+  std::string statistics_file = options.statistics_file;
+  char* arguments[] = {nullptr, command.data(), statistics_option.data(), statistics_file.data(), file.data(), nullptr};
+  throw CLI::RuntimeError(execute_program("viewcast-lab", arguments));
+}
+
 }  // namespace viewcast
 
 int main(int argument_count, char** arguments) {

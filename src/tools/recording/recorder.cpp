@@ -67,6 +67,7 @@ std::vector<SourceAccount> Recorder::list_accounts() {
   const auto convert_time = [](TimePoint& time) { time = TimePoint(to_api_time(time)); };
   for (SourceAccount& account : accounts) {
     convert_time(account.last_item_time);
+    if (account.item_count > 0) convert_time(account.first_item_time);
     for (Gap& gap : account.gaps) {
       convert_time(gap.start_time);
       convert_time(gap.end_time);

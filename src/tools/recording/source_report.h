@@ -39,6 +39,8 @@ struct SourceAccount {
   TimePoint last_item_time;  // At first the start of the recording. A track's idle report advances it too.
   std::vector<Gap> gaps;
   uint64_t unlisted_gap_count = 0;
+  bool is_joining = false;    // A layer of the stream still awaits its first key frame. No file stores this.
+  TimePoint first_item_time;  // 0 without an item.
 };
 
 struct Tolerances {
@@ -71,7 +73,7 @@ class SourceReport {
 
   [[nodiscard]] uint64_t get_item_count() const { return item_count_; }
   [[nodiscard]] SourceAccount make_account(const std::string& name) const {
-    return {name, item_count_, last_item_time_, gaps_, unlisted_gap_count_};
+    return {name, item_count_, last_item_time_, gaps_, unlisted_gap_count_, false, first_item_time_};
   }
   void append_verdict(const std::string& name, TimePoint stop_time, const Tolerances& tolerances,
                       Verdict& verdict) const;

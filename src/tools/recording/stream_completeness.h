@@ -42,6 +42,10 @@ class StreamCompleteness {
   // The required streams, and those whose interval still awaits the frame that ends it.
   [[nodiscard]] std::vector<StreamId> list_subscribed_streams() const;
   [[nodiscard]] const std::map<StreamId, SourceReport>& get_reports() const { return reports_; }
+  // Until the stream's first frame with all its layers, or until its time to join has passed and a frame arrives.
+  [[nodiscard]] bool is_joining(StreamId id) const {
+    return intervals_.contains(id) && intervals_.at(id).phase == Phase::kJoining;
+  }
   // Ends every interval.
   void append_verdict(TimePoint stop_time, const Tolerances& tolerances,
                       const std::function<std::string(StreamId)>& get_name, Verdict& verdict);

@@ -242,7 +242,7 @@ void StreamRecorder::append_verdict(const Tolerances& tolerances, Verdict& verdi
 
 void StreamRecorder::append_accounts(std::vector<SourceAccount>& accounts) {
   for (const auto& [stream, report] : completeness_.get_reports())
-    accounts.push_back(report.make_account(get_stream_name(stream)));
+    accounts.emplace_back(report.make_account(get_stream_name(stream))).is_joining = completeness_.is_joining(stream);
 }
 
 const std::string& StreamRecorder::get_stream_name(StreamId stream) {

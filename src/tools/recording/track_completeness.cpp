@@ -25,7 +25,7 @@ void TrackCompleteness::Track::verify_until(TimePoint time) {
 }
 
 void TrackCompleteness::Track::follow_epoch(uint64_t new_epoch) {
-  if (std::exchange(epoch, new_epoch).value_or(new_epoch) == new_epoch) return;
+  if (std::exchange(epoch, new_epoch).value_or(new_epoch) == new_epoch || has_ended()) return;
   open_gaps.push_back({.kind = GapKind::kUnverified, .start_time = verified_time, .cause = "the publisher restarted"});
   next_sequence = 1;
 }
@@ -47,9 +47,25 @@ void TrackCompleteness::add_site(const std::string& name) {
   sites_.try_emplace(make_site_id(name), Site{.name = name, .reachable_time = start_time_});
 }
 
+TimePoint TrackCompleteness::get_verified_time(const std::string& name, const Track& track) const {
+  const auto site = sites_.find(make_site_id(get_site_part(name)));
+  if (!track.has_ended() || site == sites_.end()) return track.verified_time;
+  return std::max(track.verified_time, site->second.reachable_time - kMaxSiteOutage);
+}
+
+void TrackCompleteness::reopen_track(const std::string& name, Track& track) const {
+  if (track.has_ended()) {
+    track.verified_time = get_verified_time(name, track);
+    track.epoch.reset();
+    track.next_sequence = 1;
+  }
+  track.closed_time = kNever;
+}
+
 bool TrackCompleteness::record_message(const viewcast_track_message& message) {
   Track& track = find_or_add_track(message.track);
   if (track.verified_time > stop_time_) return false;
+  reopen_track(message.track, track);
   track.follow_epoch(message.epoch);
   if (message.gap != VIEWCAST_TRACK_GAP_NONE) {
     track.open_gaps.push_back({.kind = message.gap == VIEWCAST_TRACK_GAP_WITHHELD ? GapKind::kWithheld : GapKind::kLost,
@@ -67,11 +83,15 @@ bool TrackCompleteness::record_message(const viewcast_track_message& message) {
   return true;
 }
 
-void TrackCompleteness::record_listing(const viewcast_track_info& info) {
+void TrackCompleteness::record_listing(const viewcast_track_info& info, TimePoint closed_time) {
   if (std::ranges::none_of(patterns_, [&](const std::string& pattern) { return matches_pattern(pattern, info.track); }))
     return;
+  // A track that is closed in its first listing may be unlisted before its next idle report.
+  if (closed_time != kNever && !tracks_.contains(info.track)) closed_time = start_time_;
   Track& track = find_or_add_track(info.track);
   if (track.verified_time > stop_time_) return;
+  if (closed_time == kNever) reopen_track(info.track, track);
+  track.closed_time = std::min(track.closed_time, closed_time);
   track.pending_count = info.pending_message_count;
   const TimePoint complete_time{Duration(info.complete_time_us)};
   if (complete_time <= track.verified_time) return;
@@ -97,21 +117,28 @@ void TrackCompleteness::record_sites(TimePoint now, std::span<const std::string>
   }
 }
 
-bool TrackCompleteness::has_track(const std::string& pattern) const {
-  return std::ranges::any_of(std::views::keys(tracks_),
-                             [&](const std::string& name) { return matches_pattern(pattern, name); });
+bool TrackCompleteness::has_track(const std::string& pattern, bool includes_ended_tracks) const {
+  return std::ranges::any_of(tracks_, [&](const auto& entry) {
+    return matches_pattern(pattern, entry.first) && (includes_ended_tracks || !entry.second.has_ended());
+  });
 }
 
 bool TrackCompleteness::has_open_pattern(const std::string& site_name) const {
   return std::ranges::any_of(patterns_, [&](const std::string& pattern) {
     return matches_pattern(get_site_part(pattern), site_name) &&
-           (pattern.ends_with('*') || !has_track(site_name + pattern.substr(pattern.find('/'))));
+           (pattern.ends_with('*') ||
+            !has_track(site_name + pattern.substr(pattern.find('/')), /*includes_ended_tracks=*/false));
   });
 }
 
 bool TrackCompleteness::expects_messages() const {
   return std::ranges::any_of(std::views::values(tracks_),
-                             [this](const Track& track) { return track.verified_time <= stop_time_; });
+                             [this](const Track& track) { return !track.is_verified_after(stop_time_); });
+}
+
+void TrackCompleteness::append_accounts(std::vector<SourceAccount>& accounts) const {
+  for (const auto& [name, track] : tracks_)
+    accounts.emplace_back(track.report.make_account(name)).last_item_time = get_verified_time(name, track);
 }
 
 void TrackCompleteness::append_site_verdict(Duration max_gap, Verdict& verdict) const {
@@ -136,7 +163,7 @@ void TrackCompleteness::append_site_verdict(Duration max_gap, Verdict& verdict) 
 
 void TrackCompleteness::append_verdict(const Tolerances& tolerances, Verdict& verdict) {
   for (auto& [name, track] : tracks_) {
-    if (track.verified_time <= stop_time_) {
+    if (!track.is_verified_after(stop_time_)) {
       const GapKind kind = track.pending_count > 0 ? GapKind::kLost : GapKind::kUnverified;
       track.open_gaps.push_back({kind, track.verified_time, stop_time_, track.next_sequence, track.pending_count,
                                  "the publisher did not confirm the end"});
@@ -145,7 +172,7 @@ void TrackCompleteness::append_verdict(const Tolerances& tolerances, Verdict& ve
     track.report.append_verdict(name, stop_time_, tolerances, verdict);
   }
   for (const std::string& pattern : patterns_) {
-    if (!has_track(pattern))
+    if (!has_track(pattern, /*includes_ended_tracks=*/true))
       verdict.failures.push_back(fmt::format("{} has no message: the gateway listed no such track", pattern));
   }
   append_site_verdict(tolerances.max_gap, verdict);

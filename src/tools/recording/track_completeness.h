@@ -5,6 +5,9 @@
 //
 // A track that no gateway lists has no sequence numbers. So a site must be reachable for as long as a pattern may match
 // such a track of it.
+//
+// A gateway lists a page's track as closed before it unlists it. Once the subscription is complete up to that time, the
+// track has ended without a gap, and counts as one that no gateway lists.
 #pragma once
 
 #include <map>
@@ -28,8 +31,9 @@ class TrackCompleteness {
 
   // `message` may be a gap. Returns whether it belongs in the file.
   bool record_message(const viewcast_track_message& message);
-  // Call it for each listed track, after record_message for all that can be polled.
-  void record_listing(const viewcast_track_info& info);
+  // Call it for each listed track, after record_message for all that can be polled. `closed_time` is the present
+  // time if the track is listed as closed.
+  void record_listing(const viewcast_track_info& info, TimePoint closed_time = kNever);
   // The sites that the gateway knows, and those that it cannot reach, where "" is a [[peers]] entry without a name.
   // Without a gateway, both lists are empty.
   void record_sites(TimePoint now, std::span<const std::string> known_names,
@@ -40,10 +44,7 @@ class TrackCompleteness {
   [[nodiscard]] bool expects_messages() const;
   // Call it once, after stop_recording.
   void append_verdict(const Tolerances& tolerances, Verdict& verdict);
-  void append_accounts(std::vector<SourceAccount>& accounts) const {
-    for (const auto& [name, track] : tracks_)
-      accounts.emplace_back(track.report.make_account(name)).last_item_time = track.verified_time;
-  }
+  void append_accounts(std::vector<SourceAccount>& accounts) const;
 
  private:
   struct Track {
@@ -51,9 +52,14 @@ class TrackCompleteness {
     TimePoint verified_time;
     std::optional<uint64_t> epoch;
     uint64_t next_sequence = 1;
-    uint64_t pending_count = 0;  // As in viewcast_track_info.
-    std::vector<Gap> open_gaps;  // They end at the next verified time.
+    uint64_t pending_count = 0;      // As in viewcast_track_info.
+    std::vector<Gap> open_gaps;      // They end at the next verified time.
+    TimePoint closed_time = kNever;  // Since when it is listed as closed.
 
+    [[nodiscard]] bool has_ended() const {
+      return verified_time >= closed_time && pending_count == 0 && open_gaps.empty();
+    }
+    [[nodiscard]] bool is_verified_after(TimePoint time) const { return verified_time > time || has_ended(); }
     void verify_until(TimePoint time);
     void follow_epoch(uint64_t new_epoch);
   };
@@ -68,7 +74,11 @@ class TrackCompleteness {
   void add_site(const std::string& name);
   // Whether a pattern may match an unknown track of the site.
   [[nodiscard]] bool has_open_pattern(const std::string& site_name) const;
-  [[nodiscard]] bool has_track(const std::string& pattern) const;
+  [[nodiscard]] bool has_track(const std::string& pattern, bool includes_ended_tracks) const;
+  // For a track that has ended, this advances while its site is reachable.
+  [[nodiscard]] TimePoint get_verified_time(const std::string& name, const Track& track) const;
+  // A track that has ended continues like a new one.
+  void reopen_track(const std::string& name, Track& track) const;
   void append_site_verdict(Duration max_gap, Verdict& verdict) const;
 
   std::vector<std::string> patterns_;

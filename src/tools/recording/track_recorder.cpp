@@ -47,10 +47,12 @@ void TrackRecorder::write_messages(RecordingSink& sink, int64_t unix_offset_us,
                                                 .messages_per_second = message->messages_per_second}},
                      is_last_message_private(*client_->get_handle()));
   }
-  for (const viewcast_track_info& track : client_->list_tracks().value_or(std::vector<viewcast_track_info>())) {
-    if (!is_excluded(track.track)) completeness_.record_listing(track);
-  }
+  const std::vector<viewcast_track_info> tracks = client_->list_tracks().value_or(std::vector<viewcast_track_info>());
   const TimePoint now(read_api_clock());
+  for (const viewcast_track_info& track : tracks) {
+    const bool is_closed = is_listed_track_closed(*client_->get_handle(), track.track);
+    if (!is_excluded(track.track)) completeness_.record_listing(track, is_closed ? now : kNever);
+  }
   const auto unreachable_names = client_->list_unreachable_sites();
   if (!unreachable_names || client_->get_connection_error() != nullptr) return completeness_.record_sites(now, {}, {});
   completeness_.record_sites(now, site_names, *unreachable_names);

@@ -110,8 +110,10 @@ void PartRecorder::update_status(PartPhase phase, const PartReport& report, bool
   const TimePoint now = read_library_clock() + space_.unix_offset;
   const std::string problem =
       describe_problem(report, phase == PartPhase::kFinished ? std::nullopt : std::optional(now));
-  if (phase == PartPhase::kRecording && status_.phase == PartPhase::kJoining &&
-      (!problem.empty() || report.sources.empty()) && now - report.join_time < recording::kJoinTimeout)
+  const bool is_joining =
+      !problem.empty() || report.sources.empty() || std::ranges::any_of(report.sources, &SourceAccount::is_joining);
+  if (phase == PartPhase::kRecording && status_.phase == PartPhase::kJoining && is_joining &&
+      now - report.join_time < recording::kJoinTimeout)
     return;
   const ptrdiff_t camera_count = std::ranges::count_if(report.sources, is_stream);
   status_ = {.phase = phase,

@@ -38,6 +38,7 @@ json format_accounts(const std::vector<SourceAccount>& accounts) {
                        {"last_us", to_unix_us(account.last_item_time)},
                        {"gaps", gaps},
                        {"unlisted_gap_count", account.unlisted_gap_count}});
+    if (account.first_item_time > TimePoint()) entries.back()["first_us"] = to_unix_us(account.first_item_time);
   }
   return entries;
 }
@@ -85,6 +86,7 @@ std::vector<SourceAccount> read_accounts(const JsonField& field) {
                                             .item_count = read_count(entry.get_member("count")),
                                             .last_item_time = read_time(entry.get_member("last_us")),
                                             .unlisted_gap_count = read_count(entry.get_member("unlisted_gap_count"))});
+    if (const auto time = entry.find_member("first_us")) account.first_item_time = read_time(*time);
     for (const JsonField& gap : entry.get_member("gaps").get_elements(0, SIZE_MAX)) {
       account.gaps.push_back(read_gap(gap));
     }
@@ -103,6 +105,7 @@ void PartReport::shift_times(Duration offset) {
   for (std::vector<SourceAccount>* accounts : {&sources, &off_air_sources}) {
     for (SourceAccount& account : *accounts) {
       account.last_item_time += offset;
+      if (account.first_item_time > TimePoint()) account.first_item_time += offset;
       for (Gap& gap : account.gaps) {
         gap.start_time += offset;
         gap.end_time += offset;

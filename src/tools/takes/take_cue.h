@@ -34,7 +34,7 @@ struct TakeCue {
 
 enum class PartPhase : uint8_t {
   kIdle,     // The recorder has had no take.
-  kJoining,  // A camera has not delivered a frame yet, and kJoinTimeout has not passed.
+  kJoining,  // A camera has not delivered a frame with all its layers yet, and kJoinTimeout has not passed.
   kRecording,
   kFinishing,  // The take has stopped, and the files are not synced yet.
   kFinished,

@@ -52,9 +52,20 @@ void add_source_gaps(TakeReport& take, const std::vector<SourceAccount>& sources
   }
 }
 
-// `next_time` is when the site's next part began, or the end of the take.
-void add_part_gaps(TakeReport& take, const Part& part, TimePoint next_time) {
+// From when the site's `next` part accounts for a source, or for all if source_name is empty. A recorder lists no gap
+// for a source that joins within kJoinTimeout. Without a next part, this is the end of the take.
+TimePoint get_resume_time(const TakeReport& take, const PartReport* next, std::string_view source_name = {}) {
+  if (next == nullptr) return take.end_time;
+  TimePoint time = next->join_time;
+  for (const SourceAccount& source : next->sources) {
+    if (source_name.empty() || source.name == source_name) time = std::max(time, source.first_item_time);
+  }
+  return std::min(time, next->join_time + recording::kJoinTimeout);
+}
+
+void add_part_gaps(TakeReport& take, const Part& part, const PartReport* next) {
   const PartReport& report = part.get_report();
+  const TimePoint next_time = get_resume_time(take, next);
   add_source_gaps(take, report.sources);
   if (part.off_air == nullptr) add_source_gaps(take, report.off_air_sources);
   const TimePoint end_time = report.end_time.value_or(next_time);
@@ -68,7 +79,7 @@ void add_part_gaps(TakeReport& take, const Part& part, TimePoint next_time) {
   }
   constexpr const char* kCause = "the file ends early, as when its recorder crashes";
   for (const SourceAccount& source : report.sources)
-    add_unverified_gap(take, source.name, source.last_item_time, next_time, kCause);
+    add_unverified_gap(take, source.name, source.last_item_time, get_resume_time(take, next, source.name), kCause);
   if (report.sources.empty()) add_unverified_gap(take, report.site_name, report.join_time, next_time, kCause);
 }
 
@@ -78,15 +89,11 @@ void add_site_gaps(TakeReport& take, const std::vector<Part>& parts) {
     add_unverified_gap(take, first.site_name, first.start_time, first.join_time, "no part covers the start");
   for (size_t index = 0; index < parts.size(); ++index) {
     const PartReport& report = parts[index].get_report();
-    const bool is_last = index + 1 == parts.size();
-    TimePoint next_time = take.end_time;
-    if (!is_last) {
-      const PartReport& next = parts[index + 1].get_report();
-      next_time = next.join_time;
-      if (report.stop_time)
-        add_unverified_gap(take, report.site_name, *report.stop_time, next_time, "the take was stopped");
-    }
-    add_part_gaps(take, parts[index], next_time);
+    const PartReport* next = index + 1 < parts.size() ? &parts[index + 1].get_report() : nullptr;
+    if (next != nullptr && report.stop_time)
+      add_unverified_gap(take, report.site_name, *report.stop_time, get_resume_time(take, next),
+                         "the take was stopped");
+    add_part_gaps(take, parts[index], next);
   }
   take.notes.push_back(first.clock_error
                            ? fmt::format("{}'s times are within {:.1f} ms of the clock of the space", first.site_name,

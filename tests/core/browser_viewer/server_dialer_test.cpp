@@ -31,7 +31,8 @@ class MockSpace final : SocketOpener {
     for (const TimePoint end_time = now + duration; now < end_time; now += 1ms) {
       for (const auto& [id, socket] : std::map(sockets_)) advance_socket(id, socket);
       if (now < due_time_) continue;
-      due_time_ = dialer.advance(now, !has_edges_ && std::ranges::count(list_connected(), active_index) > 0);
+      const bool has_active_gateway = !has_edges_ && std::ranges::count(list_connected(), active_index) > 0;
+      due_time_ = dialer.advance(now, has_active_gateway ? GatewayAvailability::kActive : standby_statement);
     }
   }
 
@@ -65,6 +66,7 @@ class MockSpace final : SocketOpener {
   TimePoint now;
   size_t active_index = 0;
   size_t dial_count = 0;
+  GatewayAvailability standby_statement = GatewayAvailability::kNone;
 
  private:
   struct Socket {
@@ -132,6 +134,18 @@ TEST(ServerDialer, KeepsOneConnectionToEachGateway) {
   }
 }
 
+TEST(ServerDialer, RetriesRarelyWhileTheActiveGatewayDefersSessions) {
+  MockSpace space(2, /*has_edges=*/false);
+  space.servers[0].state = ServerState::kFull;
+  space.standby_statement = GatewayAvailability::kDeferring;
+  space.run_for(200s);
+  EXPECT_THAT(space.dial_count, testing::AllOf(testing::Gt(4), testing::Lt(25)));
+  space.servers[0].state = ServerState::kUp;
+  space.standby_statement = GatewayAvailability::kNone;
+  space.run_for(3100ms);
+  EXPECT_THAT(space.list_connected(), ElementsAre(0, 1));
+}
+
 TEST(ServerDialer, ReachesTheActiveGatewayBehindALoadBalancer) {
   MockSpace space(2, /*has_edges=*/false, "https://balancer");
   space.active_index = 1;
@@ -145,7 +159,7 @@ TEST(ServerDialer, AStallOfThePageIsNoSilenceOfTheServer) {
   MockSpace space(1, /*has_edges=*/true, "https://balancer");
   space.run_for(1s);
   space.now += 5s;
-  space.dialer.advance(space.now, true);
+  space.dialer.advance(space.now, GatewayAvailability::kActive);
   EXPECT_THAT(space.list_connected(), ElementsAre(0));
 }
 

@@ -128,7 +128,7 @@ TEST_F(ReferenceTrackerTest, StepIsBridgedUntilTheSourceReturns) {
 }
 
 TEST_F(ReferenceTrackerTest, StepThatThePacketsPreferIsCoveredAtOnceAndAcceptedAfterTheHoldover) {
-  verdict_if_true_ = ReferenceVerdict::kCorroborated;
+  verdict_if_true_ = ReferenceVerdict::kConfirmed;
   evidence_.is_later_nearer = true;
   source_error_ = 30ms;
   run_tracker(10s);
@@ -140,8 +140,8 @@ TEST_F(ReferenceTrackerTest, StepThatThePacketsPreferIsCoveredAtOnceAndAcceptedA
   EXPECT_TRUE(is_true(get_reference()));
 }
 
-TEST_F(ReferenceTrackerTest, WrongStepThatAnAsymmetricRouteCorroboratesIsOnlyCovered) {
-  verdict_if_false_ = ReferenceVerdict::kCorroborated;
+TEST_F(ReferenceTrackerTest, WrongStepThatAnAsymmetricRouteConfirmsIsOnlyCovered) {
+  verdict_if_false_ = ReferenceVerdict::kConfirmed;
   run_tracker(10s);
   source_error_ = 30ms;
   run_tracker(1min);
@@ -158,7 +158,7 @@ TEST_F(ReferenceTrackerTest, StepFromARefutedTimeIsACorrection) {
 }
 
 TEST_F(ReferenceTrackerTest, UnconfirmedStepIsNeverAccepted) {
-  verdict_if_true_ = ReferenceVerdict::kCorroborated;
+  verdict_if_true_ = ReferenceVerdict::kConfirmed;
   run_tracker(10s);
   for (const Duration step : {9ms, 60ms}) {
     source_error_ = step;
@@ -230,12 +230,12 @@ TEST_F(ReferenceTrackerTest, SilentSourceIsHeldOverWithAGrowingErrorAndThenDropp
   EXPECT_EQ(get_reference().state, ReferenceState::kNone);
 }
 
-TEST_F(ReferenceTrackerTest, DistrustOutlastsTheConflict) {
+TEST_F(ReferenceTrackerTest, InvalidationOutlastsTheConflict) {
   verdict_if_false_ = ReferenceVerdict::kRefuted;
   source_error_ = 100ms;
   run_tracker(3s);
   verdict_if_false_ = ReferenceVerdict::kUndecided;
-  run_tracker(ReferenceTracker::kDistrustTime - 1s);
+  run_tracker(ReferenceTracker::kInvalidationTime - 1s);
   EXPECT_EQ(get_reference().state, ReferenceState::kContradicted);
   source_error_ = 0ms;
   run_tracker(2s);

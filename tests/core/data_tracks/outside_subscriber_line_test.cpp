@@ -14,6 +14,7 @@ struct Line {
   double mbps = 0;
   Duration queue_limit = 350ms;
   double loss_ratio = 0;
+  std::optional<double> later_mbps;  // From 5 s after the first message.
 };
 
 struct Reception {
@@ -23,7 +24,7 @@ struct Reception {
 };
 
 // The subscription precedes the first message by 3 s, and the messages take 10 s.
-Reception receive_track(const Line& line) {
+Reception receive_track(Line line) {
   constexpr SocketAddress kHome = SocketAddress::from_ipv4(0xCB007105, 0);
   GatewayNetwork network;
   Reception reception;
@@ -57,6 +58,7 @@ Reception receive_track(const Line& line) {
       publisher.transport.send_event(publisher.get_time(), publisher.gateway, Topic::kDataPacket,
                                      encode_message(packet));
     network.run_for(4ms);
+    if (number == kMessageCount / 2) line.mbps = line.later_mbps.value_or(line.mbps);
   }
   reception.message_count = subscriber.data_packets.size();
   reception.state = subscriber.find_message<DataCatalog>(Topic::kDataCatalog).value().routes.at(0).state;
@@ -115,11 +117,13 @@ TEST(OutsideSubscriberLineTest, ALineThatCarriesOneCopyMakesNoMessageLate) {
   EXPECT_LT(reception.max_queue_delay, 260ms);
 }
 
-// A known issue: expect DataTrackState::kBandwidth once it is fixed.
-TEST(OutsideSubscriberLineTest, ExpectedFailureATrackThatExceedsALineWithAShortQueueStaysAvailable) {
-  const Reception reception = receive_track({.mbps = 1.2, .queue_limit = 50ms});
-  EXPECT_LT(reception.message_count, kMessageCount * 3 / 4);
-  EXPECT_EQ(reception.state, DataTrackState::kAvailable);
+TEST(OutsideSubscriberLineTest, ATrackThatExceedsItsLineIsRefused) {
+  for (const Duration queue_limit : {50ms, 350ms})
+    EXPECT_EQ(receive_track({.mbps = 1.2, .queue_limit = queue_limit}).state, DataTrackState::kBandwidth);
+}
+
+TEST(OutsideSubscriberLineTest, ARefusedTrackReturnsWithItsLine) {
+  EXPECT_EQ(receive_track({.mbps = 1.2, .queue_limit = 50ms, .later_mbps = 20}).state, DataTrackState::kAvailable);
 }
 
 }  // namespace

@@ -84,6 +84,32 @@ TEST_F(PageTracksTest, AMessageStaysInsideWhileTheSiteIsOffTheAir) {
             DataGapReason::kWithheld);
 }
 
+TEST_F(PageTracksTest, OnlyTheStudiosViewersAndDirectorsReceiveIt) {
+  const std::vector<std::pair<Identity, bool>> cases{
+      {{Role::kViewer, "site0", 0, "wall"}, true},
+      {{Role::kViewer, "site0", 0, "anna", {.site_names = {"site0"}, .is_director = true}}, true},
+      {{Role::kViewer, "site0", 0, "critic", {.site_names = {"site0"}}}, false},
+      {{Role::kEdge, "eu"}, false}};
+  EXPECT_EQ(deliver_message(*gateways_[0]), 10);
+  const DataPacket packet = subscriber_->find_message<DataPacket>(Topic::kDataPacket).value();
+  for (const auto& [identity, is_permitted] : cases) {
+    SCOPED_TRACE(identity.viewer_name);
+    subscriber_ = &network_.connect_peer(*gateways_[0], identity);
+    subscriber_->transport.set_heartbeat_interval(subscriber_->gateway, kClientHeartbeatInterval);
+    subscriber_->send_state(Topic::kDataRequest, DataRequest{.tracks = {packet.track}, .patterns = {{.name = "*"}}});
+    network_.run_for(1s);
+    EXPECT_EQ(count_listed_tracks(), is_permitted ? 1 : 0);
+    EXPECT_EQ(deliver_message(*gateways_[0]), is_permitted ? 10 : 0);
+
+    subscriber_->data_packets.clear();
+    const DataRepairRequest request{.track = packet.track, .epoch = packet.epoch, .messages = {{.sequence = 1}}};
+    subscriber_->transport.send_event(subscriber_->get_time(), subscriber_->gateway, Topic::kDataRepairRequest,
+                                      encode_message(request));
+    network_.run_for(300ms);
+    EXPECT_EQ(subscriber_->messages.contains(Topic::kDataRepair) || !subscriber_->data_packets.empty(), is_permitted);
+  }
+}
+
 TEST_F(PageTracksTest, RefusesOtherNamesAnExcessiveRateAndASecondPage) {
   GatewayNode& node = *gateways_[0];
   EXPECT_THAT(send_request(node, "dancers", 12).error, HasSubstr("cannot publish the track dancers"));
@@ -97,10 +123,23 @@ TEST_F(PageTracksTest, RefusesOtherNamesAnExcessiveRateAndASecondPage) {
 }
 
 TEST_F(PageTracksTest, ATrackEndsAfterItsLastSession) {
+  const auto is_listed_as_closed = [this] {
+    return subscriber_->find_message<DataCatalog>(Topic::kDataCatalog).value().routes.at(0).descriptor.is_closed;
+  };
   EXPECT_EQ(count_listed_tracks(), 1);
+  EXPECT_FALSE(is_listed_as_closed());
   gateways_[0]->gateway.get_data_tracks().close_page_session(gateways_[0]->get_time(), 1);
-  network_.run_for(7s);
+  network_.run_for(1s);
+  EXPECT_TRUE(is_listed_as_closed());
+  network_.run_for(6s);
   EXPECT_EQ(count_listed_tracks(), 0);
+}
+
+TEST_F(PageTracksTest, AReloadedPageReopensItsTrack) {
+  gateways_[0]->gateway.get_data_tracks().close_page_session(gateways_[0]->get_time(), 1);
+  network_.run_for(1s);
+  EXPECT_EQ(deliver_message(*gateways_[0]), 10);
+  EXPECT_FALSE(subscriber_->find_message<DataCatalog>(Topic::kDataCatalog).value().routes.at(0).descriptor.is_closed);
 }
 
 TEST(PageRequest, RejectsALargePayloadAnInvalidNameAndANegativeError) {

@@ -124,6 +124,62 @@ TEST(EdgeFailover, AnEdgeThatReceivesNothingReleasesAStudiosOnlySlot) {
   EXPECT_EQ(run.count_missed_frames(6s, 7s), 0);
 }
 
+TEST(EdgeFailover, EdgesSpreadOverEqualParentsWithoutLosingAFrame) {
+  Scenario scenario = make_show_scenario();
+  scenario.duration_s = 16;
+  scenario.viewers.resize(2);
+  const size_t leaf_index = add_edge_site(scenario, "leaf", 6, {kEdgeSiteIndex});
+  for (int index = 0; index < 12; ++index) add_spectator(scenario, leaf_index, {"a/1", "b/2"});
+  scenario.events.push_back({0, 2, GatewayFault{kEdgeSiteIndex, 1}});
+  AudienceRun run(scenario);
+  run.simulation.run_until(3s);
+  ASSERT_EQ(run.get_edge_status(kEdgeSiteIndex, 1).child_count, 0);
+  run.finish_audience_run();
+  EXPECT_EQ(run.get_edge_status(kEdgeSiteIndex, 0).child_count, 3);
+  EXPECT_EQ(run.get_edge_status(kEdgeSiteIndex, 1).child_count, 3);
+  EXPECT_EQ(run.count_missed_frames(3s, 15s), 0);
+}
+
+TEST(EdgeFailover, AnEdgeReturnsToAMuchNearerParent) {
+  Scenario scenario = make_show_scenario(1);
+  scenario.duration_s = 12;
+  scenario.viewers.resize(2);
+  const size_t far_index = add_edge_site(scenario, "us", 1, {kRelayIndex});
+  const size_t leaf_index = add_edge_site(scenario, "leaf", 1, {kEdgeSiteIndex}, 5);
+  scenario.links.push_back({{far_index, leaf_index}, {.mbps = 200, .delay_ms = 50}});
+  add_spectator(scenario, leaf_index, {"a/1", "b/2"});
+  scenario.events.push_back({0, 2, GatewayFault{kEdgeSiteIndex, 0}});
+  AudienceRun run(scenario);
+  run.simulation.run_until(3s);
+  ASSERT_EQ(run.get_edge_status(leaf_index, 0).parent_name, "edge us/0");
+  run.finish_audience_run();
+  EXPECT_EQ(run.get_edge_status(leaf_index, 0).parent_name, "edge eu/0");
+  EXPECT_EQ(run.count_missed_frames(3s, 11s), 0);
+}
+
+TEST(EdgeFailover, AnEdgeLeavesAParentThatAnswersPromptlyButWhoseFramesAreLate) {
+  Scenario scenario = make_show_scenario(1);
+  scenario.duration_s = 24;
+  scenario.viewers.resize(2);
+  const size_t far_index = add_edge_site(scenario, "us", 1, {kRelayIndex});
+  const size_t leaf_index = add_edge_site(scenario, "leaf", 1, {kEdgeSiteIndex}, 5);
+  scenario.links.push_back({{far_index, leaf_index}, {.mbps = 200, .delay_ms = 20}});
+  add_spectator(scenario, leaf_index, {"a/1", "b/2"});
+  for (int step = 1; step <= 5; ++step) {
+    scenario.events.push_back(
+        {.time_s = 6.0 + (0.4 * step),
+         .action = scenario::SetLink{{kRelayIndex, kEdgeSiteIndex},
+                                     make_link_change(&scenario::LinkSettings::delay_ms, 90.0 * step),
+                                     /*is_one_way=*/true}});
+  }
+  AudienceRun run(scenario);
+  run.simulation.run_until(8500ms);
+  ASSERT_EQ(run.get_edge_status(leaf_index, 0).parent_name, "edge eu/0");
+  run.finish_audience_run();
+  EXPECT_EQ(run.get_edge_status(leaf_index, 0).parent_name, "edge us/0");
+  EXPECT_EQ(run.count_missed_frames(17s, 23s), 0);
+}
+
 TEST(EdgeFailover, AChainOfEdgesDeliversEveryFrameWhileItsMiddleDrains) {
   Scenario scenario = make_show_scenario();
   scenario.viewers.resize(2);

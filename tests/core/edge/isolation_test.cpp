@@ -49,6 +49,19 @@ TEST_P(EdgeIsolationTest, LayerZeroHasABudgetOnAFullUplink) {
   EXPECT_LT(scores.view_quality, 0.31);
 }
 
+TEST_P(EdgeIsolationTest, LayerZeroBeyondTheBudgetYieldsToRoutedLayers) {
+  Scenario scenario = make_contested_scenario(GetParam());
+  scenario.stream.layers = {{.mbps = 0.3, .utility = 0.25},
+                            {.mbps = 3, .keyframe_interval = 30, .keyframe_size_ratio = 3}};
+  scenario.sites[0].uplink_mbps = 13;
+  scenario.sites[0].camera_count = 16;
+  for (size_t index = 1; index < scenario.viewers.size(); ++index)
+    scenario.viewers[index].rankings = {{0, {fmt::format("a/{}", index % 16)}}};
+  const checker::Report report = AudienceRun(scenario).finish_audience_run();
+  EXPECT_GT(report.scores.view_quality, 0.99);
+  EXPECT_GT(report.audience_scores.value().view_coverage, 0.1);
+}
+
 TEST_P(EdgeIsolationTest, SpectatorsThatKeepJoiningCauseOneKeyframeInTwoSecondsAtMost) {
   Scenario scenario = make_contested_scenario(GetParam());
   scenario.sites[0].uplink_mbps = 100;

@@ -61,7 +61,7 @@ TEST_P(ClientCutTest, StandbyTakesOverOnceAndNoViewerIsBlankForASecond) {
   EXPECT_EQ(run.count_missed_frames(5s, 9s), 0);
 }
 
-TEST_P(ClientCutTest, RivalReplacesAFollowedGatewayThatItCannotHear) {
+TEST_P(ClientCutTest, ClaimantReplacesAFollowedGatewayThatItCannotReceive) {
   const auto [peers, direction] = GetParam();
   scenario::Scenario scenario = make_duet_scenario(120);
   scenario.duration_s = 7;

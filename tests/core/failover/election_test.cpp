@@ -53,6 +53,17 @@ TEST_F(ElectionTest, TakeoverDoesNotWaitForTheNextPeriodicPoll) {
   EXPECT_EQ(now - last_receive_time, Election::kActiveTimeout);
 }
 
+TEST_F(ElectionTest, TheFirstStopByACpuQuotaCausesNoTakeover) {
+  SiblingState state = kActiveState;
+  state.cpu_quota_period = 100ms;
+  election.set_sibling_state(now, kSibling, 0, state);
+  run_for(1s, {kSibling});
+  run_for(Election::kActiveTimeout + state.cpu_quota_period - Election::kPollInterval);
+  EXPECT_FALSE(is_active());
+  run_for(Election::kPollInterval);
+  EXPECT_TRUE(is_active());
+}
+
 TEST_F(ElectionTest, StandbyTakesOverAfterTheTimeoutWithAHigherTerm) {
   follow_active_sibling();
   run_for(Election::kActiveTimeout - Election::kPollInterval);
@@ -123,7 +134,7 @@ TEST_F(ElectionTest, ActiveGatewayStepsDownAfterAStallThatOutlastsItsSiblingsSes
   now += 9s;
   election.remove_sibling(kSibling);
   election.advance(now);
-  election.record_lost_rival(2);
+  election.record_lost_claimant(2);
   run_for(Election::kStartTimeout - 40ms);
   EXPECT_EQ(election.get_state().role, (GatewayRole{.is_active = false, .term = 1}));
   run_for(60ms);

@@ -102,7 +102,7 @@ TEST_P(SiteFailoverTest, ResumedGatewayReplacesASuccessorThatCrashedDuringThePau
   }
 }
 
-TEST_P(SiteFailoverTest, GatewayReplacesAFailedSuccessorThatItCannotHear) {
+TEST_P(SiteFailoverTest, GatewayReplacesAFailedSuccessorThatItCannotReceive) {
   for (const Signal signal : {Signal::kKill, Signal::kTerminate}) {
     for (const double partition_s : {2.3, 6.0}) {
       scenario.events = {{2, partition_s, scenario::PartitionGateways{GetParam()}}};

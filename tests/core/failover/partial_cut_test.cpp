@@ -304,7 +304,7 @@ TEST_F(TotalOutageTest, AnOutageOfAllPathsBetweenDistantSitesCausesNoTakeover) {
   EXPECT_EQ(count_takeovers(), 0);
 }
 
-TEST_F(PartialCutTest, OtherSiteFollowsTheRivalThatReachesMoreClients) {
+TEST_F(PartialCutTest, OtherSiteFollowsTheClaimantThatReachesMoreClients) {
   start_sites({1, 2});
   connect_client(Role::kCamera);
   connect_client(Role::kViewer);
@@ -319,7 +319,7 @@ TEST_F(PartialCutTest, OtherSiteFollowsTheRivalThatReachesMoreClients) {
   EXPECT_LE(count_takeovers(), 2);
 }
 
-TEST_F(PartialCutTest, ClientsPreferTheRivalThatReachesAnotherSite) {
+TEST_F(PartialCutTest, ClientsPreferTheClaimantThatReachesAnotherSite) {
   start_sites({1, 2});
   std::vector<const ScriptedPeer*> viewers;
   for (const GatewayNode* node : sites[1])
@@ -341,7 +341,7 @@ TEST_F(PartialCutTest, ClientsPreferTheRivalThatReachesAnotherSite) {
   EXPECT_EQ(get_linked_index(*sites[0][0]), get_role(1).term > get_role(0).term ? 1 : 0);
 }
 
-TEST_F(PartialCutTest, OtherSiteLeavesARivalThatDoesNotReceiveItsPackets) {
+TEST_F(PartialCutTest, OtherSiteLeavesAClaimantThatDoesNotReceiveItsPackets) {
   start_sites({1, 2});
   cut_pair(*sites[1][1], *sites[1][0]);
   network.run_for(3s);
@@ -354,7 +354,7 @@ TEST_F(PartialCutTest, OtherSiteLeavesARivalThatDoesNotReceiveItsPackets) {
   }
 }
 
-TEST_F(PartialCutTest, TermSettlesIfEachRivalDoesNotReceiveADifferentSite) {
+TEST_F(PartialCutTest, TermSettlesIfEachClaimantDoesNotReceiveADifferentSite) {
   start_sites({1, 2, 1});
   cut_pair(*sites[1][0], *sites[1][1]);
   network.run_for(3s);
@@ -365,9 +365,9 @@ TEST_F(PartialCutTest, TermSettlesIfEachRivalDoesNotReceiveADifferentSite) {
 
 // The gateways of site 1 have lost each other, and site 2 then loses one of them. The parameters are that gateway's
 // index, and whether the path fails in both directions.
-class UnreachableRivalTest : public PartialCutTest, public testing::WithParamInterface<std::tuple<int, bool>> {
+class UnreachableClaimantTest : public PartialCutTest, public testing::WithParamInterface<std::tuple<int, bool>> {
  protected:
-  UnreachableRivalTest() {
+  UnreachableClaimantTest() {
     start_sites({1, 2, 1});
     unreachable = sites[1][std::get<0>(GetParam())];
     reachable = sites[1][1 - std::get<0>(GetParam())];
@@ -399,9 +399,9 @@ class UnreachableRivalTest : public PartialCutTest, public testing::WithParamInt
   ScriptedPeer* viewer = nullptr;
 };
 
-INSTANTIATE_TEST_SUITE_P(Paths, UnreachableRivalTest, testing::Combine(testing::Values(0, 1), testing::Bool()));
+INSTANTIATE_TEST_SUITE_P(Paths, UnreachableClaimantTest, testing::Combine(testing::Values(0, 1), testing::Bool()));
 
-TEST_P(UnreachableRivalTest, SiteHasNoLinkToTheRivalWithoutCamerasUntilTheOtherCrashes) {
+TEST_P(UnreachableClaimantTest, SiteHasNoLinkToTheClaimantWithoutCamerasUntilTheOtherCrashes) {
   cut_pair(*camera, *reachable);
   cut_site_path();
   expect_stable_link(false);
@@ -410,7 +410,7 @@ TEST_P(UnreachableRivalTest, SiteHasNoLinkToTheRivalWithoutCamerasUntilTheOtherC
   expect_stable_link(true);
 }
 
-TEST_P(UnreachableRivalTest, LinkReturnsIfTheRelayCrashes) {
+TEST_P(UnreachableClaimantTest, LinkReturnsIfTheRelayCrashes) {
   cut_pair(*camera, *reachable);
   cut_site_path();
   network.kill_node(*sites[0][0]);
@@ -418,7 +418,7 @@ TEST_P(UnreachableRivalTest, LinkReturnsIfTheRelayCrashes) {
   expect_stable_link(true);
 }
 
-TEST_P(UnreachableRivalTest, LinkReturnsIfThePathThroughTheRelayExceedsTheDeadline) {
+TEST_P(UnreachableClaimantTest, LinkReturnsIfThePathThroughTheRelayExceedsTheDeadline) {
   cut_pair(*camera, *reachable);
   cut_site_path();
   network.site_delay = 170ms;
@@ -426,7 +426,7 @@ TEST_P(UnreachableRivalTest, LinkReturnsIfThePathThroughTheRelayExceedsTheDeadli
   expect_stable_link(true);
 }
 
-TEST_P(UnreachableRivalTest, LinkReturnsIfThePathThroughTheRelayLeavesNoTimeForEncoding) {
+TEST_P(UnreachableClaimantTest, LinkReturnsIfThePathThroughTheRelayLeavesNoTimeForEncoding) {
   cut_pair(*camera, *reachable);
   cut_site_path();
   network.site_delay = 140ms;
@@ -434,7 +434,7 @@ TEST_P(UnreachableRivalTest, LinkReturnsIfThePathThroughTheRelayLeavesNoTimeForE
   expect_stable_link(true);
 }
 
-TEST_P(UnreachableRivalTest, SiteKeepsTheOnlyRivalWithCameras) {
+TEST_P(UnreachableClaimantTest, SiteKeepsTheOnlyClaimantWithCameras) {
   cut_pair(*camera, *unreachable);
   cut_pair(*viewer, *reachable);
   cut_pair(*sites[0][0], *reachable);
@@ -442,7 +442,7 @@ TEST_P(UnreachableRivalTest, SiteKeepsTheOnlyRivalWithCameras) {
   expect_stable_link(true);
 }
 
-TEST_P(UnreachableRivalTest, SiteKeepsTheOnlyRivalWithViewers) {
+TEST_P(UnreachableClaimantTest, SiteKeepsTheOnlyClaimantWithViewers) {
   cut_pair(*camera, *reachable);
   cut_pair(*viewer, *unreachable);
   cut_pair(*sites[0][0], *reachable);
@@ -450,13 +450,13 @@ TEST_P(UnreachableRivalTest, SiteKeepsTheOnlyRivalWithViewers) {
   expect_stable_link(true);
 }
 
-TEST_P(UnreachableRivalTest, OnlyTheHigherTermHasALinkIfEachSiteReachesADifferentRival) {
+TEST_P(UnreachableClaimantTest, OnlyTheHigherTermHasALinkIfEachSiteReachesADifferentClaimant) {
   cut_pair(*sites[0][0], *reachable);
   cut_site_path();
   expect_stable_link(reachable->get_status().term > unreachable->get_status().term);
 }
 
-TEST_F(PartialCutTest, AnIsolatedRivalAppendsItsRealTerm) {
+TEST_F(PartialCutTest, AnIsolatedClaimantAppendsItsRealTerm) {
   start_sites({1, 2});
   const ScriptedPeer& viewer = network.connect_peer(*sites[1][1], {.role = Role::kViewer, .site_name = "site1"});
   network.run_for(3s);
@@ -469,9 +469,9 @@ TEST_F(PartialCutTest, AnIsolatedRivalAppendsItsRealTerm) {
 }
 
 // Only gateway 1 of site 1 reaches the viewer, and the site's gateways reach neither each other nor site 0.
-class IsolatedRivalsTest : public PartialCutTest {
+class IsolatedClaimantsTest : public PartialCutTest {
  protected:
-  IsolatedRivalsTest() {
+  IsolatedClaimantsTest() {
     start_sites({1, 2});
     for (const GatewayNode* node : sites[1])
       cameras.push_back(&network.connect_peer(*node, {.role = Role::kCamera, .site_name = "site1"}));
@@ -490,7 +490,7 @@ class IsolatedRivalsTest : public PartialCutTest {
   const ScriptedPeer* viewer = nullptr;
 };
 
-TEST_F(IsolatedRivalsTest, EachAnnouncesItsCurrentClientCounts) {
+TEST_F(IsolatedClaimantsTest, EachAnnouncesItsCurrentClientCounts) {
   EXPECT_EQ(get_claim(0).isolated_counts, (ReachedClientCounts{1, 1}));
   EXPECT_EQ(get_claim(1).isolated_counts, (ReachedClientCounts{2, 2}));
   network.kill_node(*viewer);
@@ -509,7 +509,7 @@ TEST_F(PartialCutTest, DistantIdleViewerCausesNoTakeover) {
   EXPECT_EQ(count_takeovers(), 0);
 }
 
-TEST_F(PartialCutTest, StopOfTheUnusedRivalLeavesItsSiteInTheSpace) {
+TEST_F(PartialCutTest, StopOfTheUnusedClaimantLeavesItsSiteInTheSpace) {
   start_sites({1, 2});
   cut_pair(*sites[1][0], *sites[1][1]);
   network.run_for(2s);

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "lab/baselines/baseline_policies.h"
+
 namespace viewcast::testing {
 namespace {
 
@@ -27,8 +29,11 @@ struct ForestNetwork::Site final : ForestListener {
   }
 
   void start_forest() {
-    forest = std::make_unique<Forest>(
-        ForestConfig{.site = id, .policy = network.policy_, .seed = network.random_.draw_bits()}, *this);
+    forest = std::make_unique<Forest>(ForestConfig{.site = id,
+                                                   .policy = network.policy_,
+                                                   .baseline_factory = make_baseline_policy,
+                                                   .seed = network.random_.draw_bits()},
+                                      *this);
   }
 
   void send_state(TimePoint now, SiteId neighbor, Topic topic, ByteSpan value, bool /*is_urgent*/) override {

@@ -153,5 +153,36 @@ TEST_F(BrowserServiceTest, OutsideBrowsersShareTheUplinkByRank) {
   EXPECT_THAT(inside.get_counts(), ElementsAre(kFrameCount, kFrameCount));
 }
 
+struct RoleRecorder final : LastHopSink {
+  void send_input(LastHopInput input) override {
+    const auto* state = std::get_if<UpstreamState>(&input);
+    if (state != nullptr && state->topic == Topic::kGatewayRole)
+      role = decode_message<ClientGatewayRole>(state->value).value();
+  }
+  void set_budget(const LastHopBudget& /*budget*/) override {}
+
+  ClientGatewayRole role;
+};
+
+TEST(BrowserDeferral, AStandbyTellsOnlyItsBrowsersThatTheActiveGatewayDefersThem) {
+  RoleRecorder browsers;
+  GatewayNetwork network;
+  GatewayNode& active = network.start_gateway(0, make_config(0, 0, 2));
+  network.run_for(2s);
+  GatewayNode& standby = network.start_gateway(0, make_config(0, 1, 2));
+  standby.gateway.attach_last_hop(browsers);
+  network.connect_peer(active, {Role::kViewer, "site0"});
+  const ScriptedPeer& native_viewer = network.connect_peer(standby, {Role::kViewer, "site0"});
+  network.run_for(3s);
+  ASSERT_TRUE(active.gateway.is_active());
+  EXPECT_FALSE(browsers.role.is_sibling_deferring);
+  active.gateway.get_browser_service().record_deferral(active.get_time());
+  network.run_for(50ms);
+  EXPECT_TRUE(browsers.role.is_sibling_deferring);
+  EXPECT_FALSE(native_viewer.find_message<ClientGatewayRole>(Topic::kGatewayRole).value().is_sibling_deferring);
+  network.run_for(1s);
+  EXPECT_FALSE(browsers.role.is_sibling_deferring);
+}
+
 }  // namespace
 }  // namespace viewcast::gateway_test

@@ -62,15 +62,15 @@ TEST(ClientHeartbeatTest, IsFastOnlyWhileASiblingMayBeActiveToo) {
     }
     return silence;
   };
-  EXPECT_GT(measure_max_silence(first_viewer), 2 * kContestedHeartbeatInterval);
+  EXPECT_GT(measure_max_silence(first_viewer), 2 * kSplitBrainHeartbeatInterval);
   EXPECT_LE(measure_max_silence(first_viewer), get_heartbeat_interval({.is_active = true}) + 5ms);
-  for (const bool is_first_heard : {false, true}) {
-    network.is_reachable = [&, is_first_heard](const SocketAddress& source, const SocketAddress& destination) {
-      if (source == first.address && destination == second.address) return is_first_heard;
+  for (const bool is_first_packet : {false, true}) {
+    network.is_reachable = [&, is_first_packet](const SocketAddress& source, const SocketAddress& destination) {
+      if (source == first.address && destination == second.address) return is_first_packet;
       return source != second.address || destination != first.address;
     };
-    EXPECT_LE(measure_max_silence(first_viewer), kContestedHeartbeatInterval + 5ms);
-    EXPECT_LE(measure_max_silence(second_viewer), kContestedHeartbeatInterval + 5ms);
+    EXPECT_LE(measure_max_silence(first_viewer), kSplitBrainHeartbeatInterval + 5ms);
+    EXPECT_LE(measure_max_silence(second_viewer), kSplitBrainHeartbeatInterval + 5ms);
     ASSERT_TRUE(first.gateway.is_active() && second.gateway.is_active());
   }
 }

@@ -1,6 +1,7 @@
 // What a viewer is told about true time after clocks pause or step. Site 0 has two gateways, and two others have one.
 #include <gtest/gtest.h>
 
+#include "core/base/random.h"
 #include "core/clock/peer_clock.h"
 #include "core/clock/reference_reading.h"
 #include "core/gateway/gateway_network.h"
@@ -165,6 +166,30 @@ TEST_F(ReferenceStepTest, PauseThatTheClientsShareIsCovered) {
   EXPECT_LT(expect_true_reference_at_site_1(viewer), 2ms);
 }
 
+// On an overloaded machine, some packets wait for their process.
+class StalledPacketsTest : public ReferenceStepTest, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(StalledPacketsTest, PauseThatTheClientsShareIsCovered) {
+  Random random(GetParam());
+  network_.enqueue_packet = [&](Duration, const SocketAddress&, size_t) {
+    return random.draw_uniform(0, 1) < 0.2 ? from_milliseconds(random.draw_uniform(0, 40)) : 0us;
+  };
+  ScriptedPeer& viewer = connect_viewer_at_site_1();
+  run_for(5s);
+  pause_clock(120ms, 2, &viewer);
+  source_errors_[2] = -120ms;
+  run_for(4s);
+  for (int count = 0; count < 12 && !HasFailure(); ++count) {
+    SCOPED_TRACE(count);
+    run_for(1s);
+    expect_true_reference_at_site_1(viewer);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, StalledPacketsTest, testing::Range<uint64_t>(1, 41));
+// With these seeds, several consecutive packets of one session wait.
+INSTANTIATE_TEST_SUITE_P(RareSeeds, StalledPacketsTest, testing::Values(262, 377, 447));
+
 // The viewer's own error bound covers a step of its session for at least 400 ms.
 TEST_F(ReferenceStepTest, PauseIsCoveredBeforeTheClientsFollowIt) {
   for (const bool is_source_paused : {true, false}) {
@@ -211,7 +236,7 @@ TEST_F(ReferenceStepTest, PeerClockBoundsCoverAPauseAboveTheOneWayDelay) {
   EXPECT_GT(bound_count, 0);
 }
 
-TEST_F(ReferenceStepTest, OtherSitesRecallAStepForAGatewayWithAnEmptyDisk) {
+TEST_F(ReferenceStepTest, OtherSitesRestoreAStepForAGatewayWithAnEmptyDisk) {
   for (const Duration step : {60ms, -15ms}) {
     source_errors_[2] = step;
     run_for(3s);
@@ -226,7 +251,7 @@ TEST_F(ReferenceStepTest, OtherSitesRecallAStepForAGatewayWithAnEmptyDisk) {
   }
 }
 
-TEST_F(ReferenceStepTest, OtherSitesRecallAPauseJustBeforeARestart) {
+TEST_F(ReferenceStepTest, OtherSitesRestoreAPauseJustBeforeARestart) {
   for (const Duration delay : {250ms, 1000ms, 2000ms}) {
     SCOPED_TRACE(delay.count());
     pause_clock(120ms, 2);
@@ -240,7 +265,7 @@ TEST_F(ReferenceStepTest, OtherSitesRecallAPauseJustBeforeARestart) {
   }
 }
 
-TEST_F(ReferenceStepTest, RestartOnAnotherRouteRecallsNoStep) {
+TEST_F(ReferenceStepTest, RestartOnAnotherRouteRestoresNoStep) {
   for (const Duration delay : {150ms, 100ms, 104ms, 150ms}) {
     network_.site_delay = delay;
     start_gateway(2);

@@ -36,6 +36,22 @@ TEST_F(StreamStatusTest, RefusedUpperLayerRefusesTheStreamOnlyForAViewerThatNeed
   EXPECT_EQ(get_status().layers.at(1).detail, layers[1].status.detail);
 }
 
+TEST_F(StreamStatusTest, LateFramesStateTheLongestDelayThatTheClocksAllow) {
+  viewer.deadline = 140ms;
+  layers[0].arrival_delay_error = 60ms;
+  EXPECT_EQ(get_status().detail, RefusalDetail::make_late_frames(kSource, kViewerSite, 210ms, 140ms));
+}
+
+TEST_F(StreamStatusTest, FullUplinkIsNotNamedWhileTheRouteMayBeTooLong) {
+  viewer.deadline = 160ms;
+  layers[0].status = {StreamState::kNoBandwidth, RefusalDetail::make_uplink_full(kSource, BitRate::from_mbps(80))};
+  layers[0].route_delay = 132ms;
+  EXPECT_EQ(get_status().detail.cause, RefusalCause::kUplinkFull);
+  layers[0].route_delay = 133ms;
+  EXPECT_EQ(get_status().state, StreamState::kUnreachable);
+  EXPECT_EQ(get_status().detail.cause, RefusalCause::kNoFrames);
+}
+
 TEST_F(StreamStatusTest, FullLastHopIsNamedUnlessTheSiteIsRefusedToo) {
   viewer.last_hop_limit = 0;
   EXPECT_EQ(get_status().detail, RefusalDetail::make_last_hop_full(kViewerSite, {}));

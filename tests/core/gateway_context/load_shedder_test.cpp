@@ -68,6 +68,16 @@ TEST_F(LoadShedderTest, AThrottledLoopOnFullSharedCoresShedsBeforeItIsSaturated)
   EXPECT_EQ(shedder_.get_layer_limit(3), 1);
 }
 
+TEST_F(LoadShedderTest, AThrottledLoopThatMostlyWaitsForACoreKeepsTheUpperLayersOfTwoRanks) {
+  const CpuLoad load{.busy_share = 0.6, .queue_share = 0.5, .core_idle_share = 0.3};
+  shedder_.record_load(load, /*is_throttled=*/false);
+  EXPECT_FALSE(shedder_.is_shedding());
+  shedder_.record_load(load, /*is_throttled=*/true);
+  EXPECT_EQ(shedder_.get_layer_limit(1), kMaxLayerCount);
+  EXPECT_EQ(shedder_.get_layer_limit(2), 1);
+  EXPECT_TRUE(shedder_.is_relaying_allowed());
+}
+
 TEST_F(LoadShedderTest, IdleTimeUndoesEveryStep) {
   add_samples(50, 1, 60ms);
   add_samples(40, 0.5, 5ms);

@@ -189,6 +189,16 @@ TEST(LastHopPrivacy, ASessionGetsOnlyItsPermittedSites) {
   EXPECT_EQ(show.demand.data_tracks.size(), 0);
 }
 
+TEST(LastHopPrivacy, AGuestGetsEveryTrackButThoseOfPages) {
+  Show show({.audio_track_count = 2, .first_audio_track_name = "page-voice"});
+  const ShowViewer& guest = show.add_viewer({}, kPartialFrames, {.excludes_page_tracks = true});
+  const ShowViewer& studio = show.add_viewer();
+  show.measure(1s, 2s);
+  EXPECT_NEAR(guest.counts.audio_count, 100, 2);
+  EXPECT_NEAR(studio.counts.audio_count, 200, 4);
+  EXPECT_EQ(show.last_hop.list_sessions().at(0).data_tracks, std::vector{make_data_track_id("nyc", "audio1")});
+}
+
 TEST(LastHopPrivacy, AWildcardMatchesNoTrackForASessionWithoutAnyPermittedSite) {
   Show show({.audio_track_count = 1});
   // An edge gives this value to a native viewer whose credential has expired.
@@ -320,6 +330,35 @@ TEST(LastHopBudget, ALackOfCpuTimeShedsUpperLayersAndThenRefusesNewcomers) {
   EXPECT_GE(served_count, 12);
 }
 
+// Ending a session takes CPU time, so the loop stays saturated for some samples after enough have been ended.
+TEST(LastHopBudget, ASaturatedLoopEndsFewNewcomersAndKeepsLayer0OfTheOthers) {
+  Show show;
+  for (int count = 0; count < 60; ++count) show.add_viewer();
+  show.measure(2s, 0s);
+  for (int count = 0; count < 23; ++count) {
+    show.last_hop.record_cpu_load(show.get_time(), 1);
+    show.run_for(100ms);
+  }
+  const auto is_served = [](const auto& viewer) {
+    return !viewer->error && !viewer->refusal_reasons.contains(RefusalReason::kBandwidth);
+  };
+  EXPECT_THAT(std::ranges::count_if(show.viewers, is_served), testing::AllOf(Ge(45), testing::Lt(60)));
+}
+
+TEST(LastHopBudget, ABusyLoopRefusesNewcomersBeforeItsLastUpperLayers) {
+  Show show;
+  for (int count = 0; count < 20; ++count) show.add_viewer();
+  show.run_for(2s);
+  for (int count = 0; count < 23 && !show.last_hop.find_refusal(); ++count) {
+    show.last_hop.record_cpu_load(show.get_time(), 1);
+    show.run_for(100ms);
+  }
+  EXPECT_EQ(show.last_hop.find_refusal(), SessionEndReason::kCpuFull);
+  show.measure(500ms, kCountedTime);
+  const auto has_upper_layer = [](const auto& viewer) { return viewer->counts.frames[0][1] >= kFrameCount; };
+  EXPECT_GE(std::ranges::count_if(show.viewers, has_upper_layer), 10);
+}
+
 ShowOptions make_edge_options(size_t max_session_count) {
   return {.deadline = 600ms, .config = {.site_name = "nyc", .is_edge = true, .max_session_count = max_session_count}};
 }
@@ -408,8 +447,10 @@ TEST(LastHopSession, EndsOnAMalformedMessageButNotOnAnUnknownType) {
   ByteVector guessed_acknowledgment;
   append_record(guessed_acknowledgment, RecordType::kAcknowledgment,
                 encode_message(StreamAcknowledgment{TimePoint(1235s), 1}));
+  ByteVector malformed_event;
+  append_topic_record(malformed_event, RecordType::kEvent, Topic::kViewRequest, ByteVector(2000));
   EXPECT_FALSE(is_ended_by({200, 0}));
-  for (const ByteVector& message : {ByteVector{2, 9}, {2, 0}, long_request, guessed_acknowledgment})
+  for (const ByteVector& message : {ByteVector{2, 9}, {2, 0}, long_request, guessed_acknowledgment, malformed_event})
     EXPECT_TRUE(is_ended_by(message));
 }
 
@@ -426,6 +467,20 @@ TEST(LastHopSession, AViewerOfAnEarlierVersionReadsTheServersVersionFirst) {
             "a has version 9 of the browser protocol, and b has version 3; upgrade b");
   EXPECT_EQ(check_stream_versions({}, "a", "b"),
             "a has version 1 of the browser protocol, and b has version 3; upgrade a");
+}
+
+// Capture times look older by the link's delay, so the new link's frames look later than they are.
+TEST(LastHopMove, InstantsStayInOrderWhenAViewerMovesToANearerEdgeAndChangesItsView) {
+  Show show({.cameras = {{.delay = 20ms}, {.delay = 300ms}}, .deadline = 600ms});
+  ShowViewer& viewer = show.add_viewer(make_link(100, 150ms));
+  viewer.set_ranking({0});
+  show.run_for(3s);
+  show.reset_counts();
+  viewer.reconnect(show.last_hop, PeerId{2}, make_link(100, 1ms));
+  viewer.set_ranking({1});
+  show.run_for(1s);
+  EXPECT_EQ(viewer.counts.out_of_order_count, 0);
+  EXPECT_GE(viewer.counts.frames[1][0], 12);
 }
 
 }  // namespace

@@ -12,8 +12,9 @@ constexpr Duration kViewerClockOffset = 1234s;
 constexpr Duration kAudioPeriod = 20ms;
 constexpr uint32_t kKeyframeInterval = 30;
 
-DataTrackDescriptor make_audio_descriptor(size_t index) {
-  return {"nyc", "audio" + std::to_string(index), "opus", 64000, 50, 1};
+DataTrackDescriptor make_audio_descriptor(const ShowOptions& options, size_t index) {
+  const std::string name = "audio" + std::to_string(index);
+  return {"nyc", index == 0 ? options.first_audio_track_name.value_or(name) : name, "opus", 64000, 50, 1};
 }
 
 }  // namespace
@@ -27,7 +28,15 @@ void ShowViewer::set_ranking(const std::vector<uint16_t>& camera_indexes) {
 void ShowViewer::activate_socket() {
   is_standby = false;
   next_time_ = TimePoint(time_ + kViewerClockOffset);
-  browser_.activate_socket(next_time_, kSocket);
+  browser_.activate_socket(next_time_, id);
+}
+
+void ShowViewer::reconnect(LastHop& last_hop, PeerId session, LinkOptions link) {
+  browser_.close_socket(TimePoint(time_ + kViewerClockOffset), id);
+  last_hop.close_session(TimePoint(time_), std::exchange(id, session));
+  EXPECT_EQ(last_hop.open_session(TimePoint(time_), id, {}), std::nullopt);
+  link_ = ModelledLink(std::move(link));
+  is_open_ = false;
 }
 
 void ShowViewer::send_message(PeerId /*socket*/, ByteSpan message) {
@@ -47,10 +56,10 @@ void ShowViewer::send_message(Duration time, const StreamMessage& message) {
 void ShowViewer::advance(Duration time, LastHop& last_hop) {
   time_ = time;
   const TimePoint now(time + kViewerClockOffset);
-  if (!std::exchange(is_open_, true)) browser_.open_socket(now, kSocket, is_standby);
+  if (!std::exchange(is_open_, true)) browser_.open_socket(now, id, is_standby);
   while (const auto message = link_.take_upstream(time)) last_hop.receive_message(TimePoint(time), id, *message);
   while (auto message = link_.take_downstream(time)) {
-    if (!error) error = browser_.receive_message(now, kSocket, std::make_shared<ByteVector>(std::move(*message)));
+    if (!error) error = browser_.receive_message(now, id, std::make_shared<ByteVector>(std::move(*message)));
     next_time_ = now;
   }
   ViewerCore* core = browser_.get_core();
@@ -84,6 +93,8 @@ void ShowViewer::record_event(TimePoint now, const ViewerEvent& event) {
   }
   if (event.type != ViewerEvent::Type::kInstant) return;
   ++counts.instant_count;
+  const TimePoint capture_time = event.frames.at(0).source_capture_time;
+  if (std::exchange(last_capture_time_, capture_time) >= capture_time) ++counts.out_of_order_count;
   std::vector<StreamId> streams;
   for (const PlayoutFrame& frame : event.frames) {
     streams.push_back(frame.stream);
@@ -115,7 +126,7 @@ Show::Show(ShowOptions show_options) : options(std::move(show_options)), last_ho
   send_input(statuses);
   DataCatalog catalog;
   for (size_t index = 0; index < options.audio_track_count; ++index)
-    catalog.routes.push_back({.descriptor = make_audio_descriptor(index)});
+    catalog.routes.push_back({.descriptor = make_audio_descriptor(options, index)});
   send_input(UpstreamState{Topic::kDataCatalog, encode_message(catalog)});
 }
 
@@ -190,7 +201,7 @@ void Show::publish_audio() {
     if ((capture_time + (index * 7ms)) % kAudioPeriod != 0us) continue;
     const auto number = static_cast<uint64_t>(capture_time / kAudioPeriod);
     const CaptureStamp stamp{kClockId, TimePoint(capture_time)};
-    send_input(make_shared_packet({.track = make_audio_descriptor(index).get_id(),
+    send_input(make_shared_packet({.track = make_audio_descriptor(options, index).get_id(),
                                    .epoch = 1,
                                    .packet_number = number,
                                    .sequence = number,
@@ -208,8 +219,8 @@ void Show::run_for(Duration duration) {
     for (const auto& viewer : viewers) viewer->advance(time_, last_hop);
     last_hop.advance(get_time());
     for (const PeerId session : last_hop.take_ready_sessions()) {
-      while (const auto message = last_hop.take_message(get_time(), session))
-        viewers.at(static_cast<size_t>(session) - 1)->send_message(time_, *message);
+      ShowViewer& viewer = **std::ranges::find(viewers, session, &ShowViewer::id);
+      while (const auto message = last_hop.take_message(get_time(), session)) viewer.send_message(time_, *message);
     }
     const std::optional<LastHopReport> report = last_hop.take_report();
     if (!report) continue;

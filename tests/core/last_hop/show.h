@@ -25,6 +25,7 @@ struct CameraOptions {
 struct ShowOptions {
   std::vector<CameraOptions> cameras = std::vector<CameraOptions>(4);
   size_t audio_track_count = 0;  // Each has 50 messages a second.
+  std::optional<std::string> first_audio_track_name;
   size_t audio_size = 160;
   Duration audio_delay = 20ms;
   Duration deadline = 300ms;
@@ -36,6 +37,7 @@ struct ViewerCounts {
   std::map<uint16_t, std::array<int, kMaxLayerCount>> frames;  // By camera and layer.
   int instant_count = 0;
   int stream_set_change_count = 0;  // Instants whose streams differ from the previous one's.
+  int out_of_order_count = 0;       // Instants that were captured no later than the previous one.
   int audio_count = 0;
   // Sequence numbers missing between two deliveries. Unlike the counts above, these exclude what is still in flight.
   uint64_t skipped_audio_count = 0;
@@ -49,14 +51,14 @@ struct ViewerCounts {
 
 class ShowViewer final : BrowserSockets {
  public:
-  static constexpr PeerId kSocket{1};
-
   ShowViewer(PeerId session, LinkOptions link, const ViewerConfig& config)
       : id(session), link_(std::move(link)), browser_(config, create_ranker("contribution"), *this) {}
 
   void set_ranking(const std::vector<uint16_t>& camera_indexes);
   // Ends is_standby.
   void activate_socket();
+  // Replaces the session and its socket, as a move to another edge does.
+  void reconnect(LastHop& last_hop, PeerId session, LinkOptions link);
   void advance(Duration time, LastHop& last_hop);
   void send_message(Duration time, const StreamMessage& message);
   // kNone unless the stream is refused, or its newest frame lacks a layer.
@@ -88,6 +90,7 @@ class ShowViewer final : BrowserSockets {
   std::vector<StreamId> last_streams_;
   std::map<std::string, uint64_t> last_sequences_;  // By the name of the stream or the track.
   std::optional<TimePoint> last_instant_time_;
+  TimePoint last_capture_time_ = kDistantPast;
   std::map<uint16_t, RefusalCause> causes_;
 };
 

@@ -189,8 +189,17 @@ TEST_F(PlayoutTest, NamesNoSitesClockForTheErrorOfALongLastHop) {
   EXPECT_THAT(get_refusals(), ElementsAre("P unreachable"));
   const RefusalDetail detail = get_last_detail('P');
   EXPECT_EQ(detail.cause, RefusalCause::kLateFrames);
-  EXPECT_EQ(detail.delay, 180ms);
-  EXPECT_LT(detail.delay_limit, 170ms);
+  EXPECT_EQ(detail.delay, 180ms + 142'500us);  // The latency and the whole clock error.
+  EXPECT_EQ(detail.delay_limit, 300ms);
+}
+
+TEST_F(PlayoutTest, WaitForALostFrameEndsBeforeTheNextOneExpires) {
+  request_view(0ms, "Px");
+  send_frames("P", {.end_tick = 20, .latency = 115ms, .error_bound = 110ms});
+  send_frames("P", {.first_tick = 21, .end_tick = 40, .latency = 115ms, .error_bound = 110ms});
+  send_frames("x", {.end_tick = 40, .latency = 1ms});
+  run_until(get_tick_time(45));
+  EXPECT_THAT(get_instants(21, 40), testing::Each("P"));
 }
 
 TEST_F(PlayoutTest, DeliversRepairedFramesThatALaterOneHasOvertaken) {

@@ -112,7 +112,7 @@ TEST_F(MissedInstantsTest, StatesTheAgeOfTheStreamsOwnFrames) {
   send_frames("x", {.end_tick = 90, .latency = 1ms, .phase = 60ms, .has_reference = true});
   run_until(TimePoint(5s));
   EXPECT_STREQ(get_cause_name(get_last_detail('P').cause), "missed_instants");
-  EXPECT_EQ(get_last_detail('P').delay, 270ms);
+  EXPECT_EQ(get_last_detail('P').delay, 270ms + 4124us);  // The latency and the clock error.
 }
 
 }  // namespace

@@ -142,6 +142,23 @@ TEST_F(ContactTest, ASiteWithoutPeersNeedsOnlyAListedCameraThatHasNeverConnected
   EXPECT_EQ(run_off_command(gateway, {}, 1), AirOutcome::kSourcesMissing);
 }
 
+TEST_F(ContactTest, AConfirmedOffHidesAnUnlistedCameraThatConnectsLater) {
+  peers_.clear();
+  expected_cameras_.clear();
+  GatewayNode& gateway = start_gateway(0, 1);
+  ASSERT_EQ(run_off_command(gateway, {}, 0), AirOutcome::kConfirmed);
+  start_clients(gateway, 1);
+  for (int second = 0; second < 5; ++second) EXPECT_FALSE(is_guest_served_after(0s)) << second;
+  gateway.gateway.get_air_switch().apply_command(gateway.get_time(), /*is_off_air=*/false, 0);
+  EXPECT_TRUE(is_guest_served_after(2s));
+}
+
+TEST_F(ContactTest, AGatewayThatHasLostItsPeersNeedsAnUnlistedCameraThatHasNeverConnected) {
+  cut_addresses_ = {make_address(1, 0)};
+  EXPECT_EQ(run_off_command(start_gateway(0, 1), {}, 1), AirOutcome::kSourcesMissing);
+  EXPECT_THAT(confirmation_.unconfirmed_sources, ElementsAre("camera-1"));
+}
+
 TEST_F(ContactTest, AReplacementNeedsEveryCameraIfThePreviousProcessMayRun) {
   cut_addresses_ = {start_gateway(0, 1).address};
   GatewayNode& replacement = start_gateway(0, 1, 5);
@@ -170,6 +187,21 @@ TEST_F(ContactTest, AGatewayWithoutContactWithholdsASourceThatNoPeerHasRecorded)
   EXPECT_TRUE(gateway.get_status().refuses_outside_viewers);
   gateway.gateway.get_air_switch().apply_command(gateway.get_time(), /*is_off_air=*/false, {});
   EXPECT_TRUE(is_guest_served_after(2s));
+}
+
+TEST_F(ContactTest, TheStatusListsNoWithheldTrackForAGuest) {
+  GatewayNode& gateway = start_gateway(0, 2);
+  start_clients(gateway, 2);
+  const DataTrackDescriptor descriptor{make_site_name(0), "voice", "", 64'000, 10};
+  ScriptedPeer& publisher = network_.connect_peer(gateway, {Role::kTrack, make_site_name(0), 0, "voice"});
+  publisher.send_state(Topic::kAirReport, AirReport{.phase = ProcessPhase::kRunning, .dialed_address_count = 1});
+  publisher.send_state(Topic::kDataPublication, DataPublication{descriptor});
+  guest_->send_state(Topic::kDataRequest, DataRequest{{descriptor.get_id()}});
+  network_.run_for(3s);
+  EXPECT_THAT(gateway.get_status().viewers.at(0).data_tracks, ElementsAre(descriptor.get_id()));
+  cut_addresses_ = {make_address(1, 0)};
+  network_.run_for(ContactMonitor::kContactTimeout + 1s);
+  EXPECT_THAT(gateway.get_status().viewers.at(0).data_tracks, testing::IsEmpty());
 }
 
 TEST_F(ContactTest, AReplacementNeedsNoAbsentCameraIfTheSiteHadLeft) {

@@ -138,7 +138,7 @@ TEST_F(StartBarrierTest, ReplacedGatewaysDoNotReopenEachOther) {
   }
 }
 
-TEST_F(StartBarrierTest, AReplacedGatewayThatHearsNobodyServesItsStudioAgain) {
+TEST_F(StartBarrierTest, AReplacedGatewayThatReceivesNothingServesItsStudioAgain) {
   start_studio();
   publish_frames(2s);
   const GatewayNode& successor = network_.start_gateway(0, config_, /*node_index=*/5);

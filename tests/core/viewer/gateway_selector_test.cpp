@@ -40,7 +40,7 @@ class GatewaySelectorTest : public testing::TestWithParam<uint16_t> {
 
 INSTANTIATE_TEST_SUITE_P(Indexes, GatewaySelectorTest, testing::Values(0, 1));
 
-TEST_P(GatewaySelectorTest, FollowsTheIsolatedRivalThatKeepsReachingMoreClients) {
+TEST_P(GatewaySelectorTest, FollowsTheIsolatedClaimantThatKeepsReachingMoreClients) {
   EXPECT_EQ(select_after(1s), GetParam());
   receive_isolated_claim(lower_term_index_, {2, 3});
   EXPECT_EQ(select_after(250ms), lower_term_index_);
@@ -48,7 +48,7 @@ TEST_P(GatewaySelectorTest, FollowsTheIsolatedRivalThatKeepsReachingMoreClients)
   EXPECT_EQ(select_after(1s), lower_term_index_);
 }
 
-TEST_P(GatewaySelectorTest, IgnoresAClientThatOneRivalCountsEarlier) {
+TEST_P(GatewaySelectorTest, IgnoresAClientThatOneClaimantCountsEarlier) {
   EXPECT_EQ(select_after(1s), GetParam());
   receive_isolated_claim(lower_term_index_, {2, 3});
   EXPECT_EQ(select_after(200ms), GetParam());
@@ -56,7 +56,7 @@ TEST_P(GatewaySelectorTest, IgnoresAClientThatOneRivalCountsEarlier) {
   for (int step = 0; step < 5; ++step) EXPECT_EQ(select_after(100ms), GetParam());
 }
 
-TEST_P(GatewaySelectorTest, PrefersARivalThatReachesAnotherSiteAtOnce) {
+TEST_P(GatewaySelectorTest, PrefersAClaimantThatReachesAnotherSiteAtOnce) {
   EXPECT_EQ(select_after(1s), GetParam());
   selector_.receive_message(get_peer(lower_term_index_), Topic::kGatewayRole,
                             encode_message(GatewayRole{.is_active = true, .term = 1}));

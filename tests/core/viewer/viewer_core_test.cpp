@@ -13,6 +13,7 @@
 namespace viewcast {
 namespace {
 
+using testing::AllOf;
 using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
@@ -230,6 +231,22 @@ TEST_F(ViewerCoreTest, ADeferredHandshakeIsALackOfCapacity) {
   EXPECT_THAT(run_for(490ms), testing::Contains("status nyc/1 bandwidth"));
 }
 
+TEST_F(ViewerCoreTest, AStandbyStatesThatItsSiblingDefersTheHandshake) {
+  core_.remove_gateway(now_, kFirst);
+  receive_message(kSecond, Topic::kGatewayRole, ClientGatewayRole{.is_sibling_deferring = true});
+  set_ranking({"nyc/1"});
+  EXPECT_THAT(run_for(5s), AllOf(Contains("status nyc/1 bandwidth"), Not(Contains("status nyc/1 unreachable"))));
+  silence_times_[kSecond] = now_;
+  EXPECT_THAT(run_for(2s), Contains("status nyc/1 unreachable"));
+}
+
+TEST_F(ViewerCoreTest, TheActiveGatewaysRefusalStandsWhileAStandbyAnswers) {
+  core_.remove_gateway(now_, kFirst);
+  core_.record_server_refusal(RefusalDetail::make_cpu_full(make_site_id("nyc")), now_ + 3s);
+  set_ranking({"nyc/1"});
+  EXPECT_THAT(run_for(2900ms), AllOf(Contains("status nyc/1 bandwidth"), Not(Contains("status nyc/1 unreachable"))));
+}
+
 TEST_F(ViewerCoreTest, AServerThatRefusesTheViewerIsNotDownUntilItsRefusalExpires) {
   silence_times_ = {{kFirst, now_}, {kSecond, now_}};
   run_for(1100ms);
@@ -261,7 +278,7 @@ TEST_F(ViewerCoreTest, FollowsTheHighestTermUnlessThatGatewayIsSilent) {
   run_for(1ms);
   EXPECT_EQ(core_.get_active_gateway(), kSecond);
   silence_times_[kSecond] = now_;
-  run_for(2 * kContestedHeartbeatInterval);
+  run_for(2 * kSplitBrainHeartbeatInterval);
   EXPECT_EQ(core_.get_active_gateway(), kSecond);
   run_for(100ms);
   EXPECT_EQ(core_.get_active_gateway(), kFirst);

@@ -27,13 +27,14 @@ class RefusedStreamTest : public testing::Test {
   }
 
   // Returns the events after the link to b has had a queue of 40 ms, and that to c one of other_queue_delay.
-  std::vector<std::string> list_events_of_full_link(Duration other_queue_delay) {
+  std::vector<std::string> list_events_of_full_link(Duration other_queue_delay, LineCondition condition = {}) {
     SpaceMonitor monitor;
     for (; now_ < TimePoint(5s); now_ += 1s) monitor.record_status(make_status({}));
     const BitRate capacity = BitRate::from_mbps(1);
     for (; now_ < TimePoint(20s); now_ += 1s) {
       const int has_queue = now_ < TimePoint(10s) ? 1 : 0;
       sender_.sites[0].link = {.one_way_delay = 50ms + (has_queue * 40ms), .capacity = capacity};
+      sender_.sites[0].link->condition = condition;
       sender_.sites[1].link = {.one_way_delay = 50ms + (has_queue * other_queue_delay), .capacity = link_.capacity};
       monitor.record_status(make_status(RefusalDetail::make_link_full(make_site_id("a"), make_site_id("b"), capacity)));
     }
@@ -50,6 +51,13 @@ class RefusedStreamTest : public testing::Test {
 
 TEST_F(RefusedStreamTest, AQueueOnAllLinksIsAFullUplinkAndNoLongerRoute) {
   EXPECT_THAT(list_events_of_full_link(40ms), ElementsAre(StartsWith("uplink_full a: the uplink of a is full")));
+}
+
+TEST_F(RefusedStreamTest, OtherTrafficThatDelaysAllLinksIsInTheUplink) {
+  sender_.tree_nodes = {
+      {.state = StreamState::kFlowing, .children = {make_site_id("b")}, .rate = BitRate::from_mbps(1)}};
+  EXPECT_THAT(list_events_of_full_link(40ms, {.competing_delay = 40ms}),
+              testing::UnorderedElementsAre(StartsWith("uplink_full a"), HasSubstr("a queue of 40 ms in the uplink")));
 }
 
 TEST_F(RefusedStreamTest, AQueueOnOneLinkIsAFullLink) {

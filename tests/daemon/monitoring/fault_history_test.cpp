@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "daemon/monitoring/diagnosis.h"
 #include "daemon/monitoring/monitored_run.h"
 
 namespace viewcast {
@@ -142,6 +143,46 @@ TEST(FaultHistory, StreamThatDoesNotExistIsAProblemButOneThatIsNotPermittedIsNon
     monitor.record_status(merge_reports(now, {.site_name = "a", .is_active = true, .viewers = {viewer}}, {}));
   EXPECT_THAT(describe_faults(monitor.list_problems()),
               ElementsAre(StartsWith("stream_missing a: viewer wall requests a/7")));
+}
+
+TEST(FaultHistory, MistypedSiteIsAProblemOfTheViewersSiteAndHasNoTree) {
+  const StreamId stream{make_site_id("mistyped"), 0};
+  const ViewerStatus viewer{
+      .viewer_name = "wall",
+      .streams = {{stream, StreamState::kUnreachable, RefusalDetail::make_site_down(stream.site)}}};
+  const SpaceStatus status = merge_reports(
+      {},
+      {.site_name = "a", .is_active = true, .tree_nodes = {{.track = make_track_id(stream, 0)}}, .viewers = {viewer}},
+      {});
+  EXPECT_THAT(
+      describe_faults(diagnose_space(status)),
+      ElementsAre(StartsWith("stream_missing a: viewer wall requests a stream of a site that is not in the space")));
+  EXPECT_THAT(nlohmann::json::parse(format_status_json(status)).at("trees"), IsEmpty());
+}
+
+TEST(FaultHistory, CameraThatStartsSoonAfterItsGatewayLeavesNoEvent) {
+  const auto list_events = [](Duration camera_start_time) {
+    SpaceMonitor monitor;
+    for (Duration time{}; time < 30s; time += 1s) {
+      const bool has_started = time >= camera_start_time;
+      const CameraStatus camera{.is_publishing = has_started,
+                                .frame_count = has_started ? 1U : 0U,
+                                .outage_duration = std::min(time, camera_start_time)};
+      GatewayStatus gateway{.site_name = "a", .is_active = true, .cameras = {camera}};
+      gateway.uptime = time;
+      monitor.record_status(merge_reports(TimePoint(time), gateway, {}));
+    }
+    return describe_faults(monitor.get_history().events);
+  };
+  EXPECT_THAT(list_events(6s), IsEmpty());
+  EXPECT_THAT(list_events(15s), ElementsAre(StartsWith("camera_offline a")));
+}
+
+TEST(FaultHistory, ProblemNamesTheSitesOfTheViewersThatItAffects) {
+  MonitoredRun run(R"({"type": "set_site", "site": "b", "uplink_mbps": 1.8})");
+  const Problem problem = run.list_problems_at(18s).at(0);
+  EXPECT_EQ(problem.site_name, "b");
+  EXPECT_THAT(problem.cost.viewer_site_names, ElementsAre("c"));
 }
 
 }  // namespace

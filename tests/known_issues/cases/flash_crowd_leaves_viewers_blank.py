@@ -30,4 +30,4 @@ def check_blanks():
     return blank_ms < 2000, "no blank of 2,000 ms", f"{blank_ms} ms"
 
 
-run_case(check_blanks, expected_failure="intermittent")
+run_case(check_blanks, expected_failure="deterministic")

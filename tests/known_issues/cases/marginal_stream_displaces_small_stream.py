@@ -19,4 +19,4 @@ def check_admission():
     return not failures, "90% of ranks 2 and 4 on each seed", failures
 
 
-run_case(check_admission, expected_failure="intermittent")
+run_case(check_admission, expected_failure="deterministic")

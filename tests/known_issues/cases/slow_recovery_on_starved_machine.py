@@ -20,4 +20,4 @@ def check_gaps():
     return max(gaps_s) <= 1, "gaps of at most 1 s", f"{gaps_s} by seed"
 
 
-run_case(check_gaps, expected_failure="intermittent")
+run_case(check_gaps, expected_failure="deterministic")

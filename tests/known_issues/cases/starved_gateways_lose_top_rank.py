@@ -16,4 +16,4 @@ def check_delivery():
     return min(shares) >= 0.9, "90% of the top rank", f"{shares} by seed"
 
 
-run_case(check_delivery, expected_failure="intermittent")
+run_case(check_delivery, expected_failure="deterministic")

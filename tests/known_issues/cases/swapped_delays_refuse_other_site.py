@@ -18,4 +18,4 @@ def check_delivery():
     return gap_s < 3, "a gap in b/0 below 3 s", f"{gap_s} s"
 
 
-run_case(check_delivery, expected_failure="intermittent")
+run_case(check_delivery, expected_failure="deterministic")

@@ -17,4 +17,4 @@ def check_delivery():
     return min(shares) >= 0.98, "98% of the top rank", f"{shares} by seed"
 
 
-run_case(check_delivery, expected_failure="intermittent")
+run_case(check_delivery, expected_failure="deterministic")

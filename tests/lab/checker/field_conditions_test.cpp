@@ -170,6 +170,20 @@ TEST_F(StandingRefusal, PathBeyondTheDeadlineRulesOutBandwidth) {
   EXPECT_THAT(check_refusal("unreachable", {"uplink_full", "b"}), ElementsAre("rank_order.detail"));
 }
 
+TEST_F(StandingRefusal, OffAirNeedsTheTallyLightOfTheCamera) {
+  const auto set_off_air_interval = [&](Duration start_time, Duration end_time) {
+    for (history::CapturedFrame& frame : history_.frames)
+      frame.is_off_air = frame.capture_time >= start_time && frame.capture_time < end_time;
+  };
+  const auto both_violations = ElementsAre("rank_order.false_reason", "rank_order.reason");
+  EXPECT_THAT(check_refusal("offline", {"off_air", "b"}), both_violations);
+  set_off_air_interval(5s, 20s);
+  EXPECT_THAT(check_refusal("offline", {"off_air", "b"}), IsEmpty());
+  EXPECT_THAT(check_refusal("offline", {"camera_offline", "b"}), both_violations);
+  set_off_air_interval(5s, 10s);
+  EXPECT_THAT(check_refusal("offline", {"off_air", "b"}), ElementsAre("rank_order.false_reason"));
+}
+
 TEST_F(StandingRefusal, SlowCameraIsNotOffline) {
   for (const std::string& stream : ranking_) scenario_.events.push_back({5, {}, scenario::SetCamera{stream, 350}});
   EXPECT_THAT(check_refusal("offline"), ElementsAre("rank_order.false_reason"));

@@ -147,6 +147,19 @@ TEST_F(PromisesTest, CameraFaultExplainsOfflineForTwoSecondsAfterItsEnd) {
   EXPECT_THAT(get_violation_kinds(), ElementsAre("rank_order.false_reason", "rank_order.reason"));
 }
 
+// The gap between the partitions contains no multiple of 10 ms.
+TEST_F(PromisesTest, AReasonThatWasTrueForAnyTimeInTheLastTwoSecondsIsNotFalse) {
+  remove_frames("b/2", 50, kTickCount);
+  refuse_stream(5s, "b/2", "bandwidth");
+  scenario_.duration_s = 8;
+  const scenario::Partition partition{{{{0}, {1}}}};
+  const auto has_false_reason = [&] { return check().violation_counts.contains("rank_order.false_reason"); };
+  scenario_.events = {{5, 1.502, partition}, {6.508, 3, partition}};
+  EXPECT_FALSE(has_false_reason());
+  scenario_.events = {{5, 1.502, partition}, {6.502, 3, partition}};
+  EXPECT_TRUE(has_false_reason());
+}
+
 TEST_F(PromisesTest, ViewChangeMayTake500Milliseconds) {
   change_view({"b/3"}, 104);
   EXPECT_THAT(get_violation_kinds(), IsEmpty());
@@ -213,6 +226,31 @@ TEST_F(RecoveryTest, FindsViewThatDoesNotResumeWithinASecond) {
 TEST_F(RecoveryTest, IsNotRequiredWhenRefusedForBandwidth) {
   crash_gateway("bandwidth");
   EXPECT_THAT(get_violation_kinds(), IsEmpty());
+}
+
+// View 1 is acknowledged and replaced by view 2, whose streams are refused from 4 s until after the crash.
+class ReplacedViewRecoveryTest : public RecoveryTest {
+ protected:
+  ReplacedViewRecoveryTest() {
+    scenario_.events.push_back({5.01, 3, scenario::GatewayFault{}});
+    scenario_.viewers[0].rankings.push_back({3, new_ranking_});
+    remove_instants(1, kTickCount);
+    add_event(3s, history::ViewSent{2, new_ranking_});
+    for (const std::string& stream : new_ranking_) refuse_stream(4s, stream, "unreachable");
+  }
+
+  const std::vector<std::string> new_ranking_{"a/0", "a/1"};
+};
+
+TEST_F(ReplacedViewRecoveryTest, IsRequiredOnceAViewerHasHadAnInstant) {
+  EXPECT_THAT(get_violation_kinds(), testing::Contains("view_change.recovery"));
+}
+
+TEST_F(ReplacedViewRecoveryTest, IsNotRequiredBeforeTheFirstInstantOnlyIfEveryStreamIsRefused) {
+  remove_instants(0, 1);
+  EXPECT_THAT(get_violation_kinds(), testing::Not(testing::Contains("view_change.recovery")));
+  grant_stream(4500ms, "a/1");
+  EXPECT_THAT(get_violation_kinds(), testing::Contains("view_change.recovery"));
 }
 
 TEST_F(RecoveryTest, IsRequiredIfTheCamerasPublishLateOnlyAtItsStartOrAfterItsLimit) {

@@ -27,7 +27,8 @@ class HistoryFilesTest : public testing::Test {
 
 TEST_F(HistoryFilesTest, EveryEventSurvivesWritingAndReading) {
   const RunHistory history{
-      .frames = {{"a/0", 5us, UINT64_MAX, 100, false}, {"a/0", 6us, 1, 2, true, {{3, 4, false}, {5, 6, true}}, 2us}},
+      .frames = {{"a/0", 5us, UINT64_MAX, 100, false},
+                 {"a/0", 6us, 1, 2, true, {{3, 4, false}, {5, 6, true}}, 2us, true}},
       .viewers = {{"v.1",
                    {{-1us, ViewSent{1, {"a/0", "quote\"\n"}}},
                     {2us, ViewAcked{1}},

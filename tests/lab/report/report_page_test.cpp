@@ -77,6 +77,8 @@ TEST(EventCosts, ACrashAmongHarmlessEventsKeepsItsCostAndComesFirst) {
   EXPECT_THAT(costs, testing::Pointwise(testing::DoubleNear(1e-9), {0.29, 0.02, 0.0}));
   EXPECT_THAT(selection.groups.at(0).descriptions.at(0), HasSubstr("Gateway 0 of nyc is killed"));
   EXPECT_LT(format_event_table(selection).size(), 2000);
+  EXPECT_THAT(format_event_table(selection),
+              testing::ContainsRegex("is killed, for 6 s</div><small>Changes of settings[^<]*: [0-9]+<"));
 }
 
 TEST(EventCosts, FaultsThatOverlapInPartShareTheirCost) {

@@ -16,6 +16,18 @@ TEST(ConnectionTableTest, ClientWithTheMostConnectionsLosesItsOldest) {
   EXPECT_THAT(closed_indices, testing::ElementsAre(1, 2, 3));
 }
 
+TEST(ConnectionTableTest, LargeTableEvictsInOrderAndSparesAConnectionThatWasUpgradedMeanwhile) {
+  ConnectionTable table(320);
+  std::vector<std::shared_ptr<ConnectionSlot>> slots;
+  std::vector<size_t> closed_indices;
+  for (size_t index = 0; index < 325; ++index) {
+    if (index == 321) slots[101]->close_connection = nullptr;
+    slots.push_back(table.acquire_slot(index >= 100 && index < 104 ? "busy" : std::to_string(index)));
+    slots.back()->close_connection = [&closed_indices, index] { closed_indices.push_back(index); };
+  }
+  EXPECT_THAT(closed_indices, testing::ElementsAre(100, 102, 0, 1, 2));
+}
+
 TEST(ConnectionTableTest, TableOfIrreplaceableConnectionsIsFullUntilOneEnds) {
   ConnectionTable table(1);
   std::shared_ptr<ConnectionSlot> slot = table.acquire_slot("first");

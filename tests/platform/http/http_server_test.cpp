@@ -334,7 +334,7 @@ TEST_F(HttpServerTest, WebSocketEndsWithACloseFrameThatGivesTheCause) {
   const std::vector<std::pair<std::string_view, std::string>> cases = {
       {kBinaryFrame, "\x82\x02hi\x88\x02\x03\xE9"},            // The handler closes: code 1001.
       {{"\x81\x82\0\0\0\0hi", 8}, "\x88\x02\x03\xEB"},         // A text message: code 1003.
-      {{"\x82\xFE\xFF\xFF\0\0\0\0", 8}, "\x88\x02\x03\xF1"}};  // A frame of 65,535 bytes: code 1009.
+      {{"\x82\xFE\x40\x01\0\0\0\0", 8}, "\x88\x02\x03\xF1"}};  // A frame of 16 KiB + 1: code 1009.
   for (const auto& [frame, expected_reply] : cases) {
     RawConnection connection(server);
     ASSERT_THAT(connection.exchange_bytes(std::string(kUpgradeRequest) + "\r\n"), StartsWith("HTTP/1.1 101"));

@@ -33,12 +33,25 @@ class TrackCompletenessTest : public testing::Test {
     sequence += message_count;
   }
 
-  void record_idle_report(Duration time) {
+  void record_idle_report(Duration time, TimePoint closed_time = kNever) {
     completeness.record_listing({.track = "a/cues",
                                  .idle_report_time_us = time.count(),
                                  .idle_report_epoch = epoch,
                                  .idle_report_sequence = sequence,
-                                 .complete_time_us = time.count()});
+                                 .complete_time_us = time.count()},
+                                closed_time);
+  }
+
+  // Lists the track as closed at `time`, and confirms that with a later idle report.
+  void close_track(Duration time) {
+    record_idle_report(time - 100ms, TimePoint(time));
+    record_idle_report(time + 400ms, TimePoint(time + 400ms));
+  }
+
+  [[nodiscard]] TimePoint get_accounted_time() const {
+    std::vector<SourceAccount> accounts;
+    completeness.append_accounts(accounts);
+    return accounts.at(0).last_item_time;
   }
 
   void record_sites(Duration start_time, Duration end_time, const Names& known_names, const Names& unreachable_names) {
@@ -142,6 +155,61 @@ TEST_F(TrackCompletenessTest, AMessageOfANewEpochLeavesTheTimeBeforeItUnverified
   sequence = 0;
   record_message(9s);
   EXPECT_THAT(finish_recording().failures, ElementsAre(HasSubstr("unverified from 1.00 to 9.00 s")));
+}
+
+TEST_F(TrackCompletenessTest, AClosedTrackEndsWithoutAGap) {
+  record_message(1s);
+  close_track(2s);
+  record_sites(0s, kStopTime, {"a"}, {});
+  completeness.stop_recording(TimePoint(kStopTime));
+  EXPECT_FALSE(completeness.expects_messages());
+  EXPECT_THAT(finish_recording(/*has_later_report=*/false).failures, IsEmpty());
+}
+
+TEST_F(TrackCompletenessTest, AClosedTrackIsUnverifiedWithoutALaterReport) {
+  record_idle_report(1900ms, TimePoint(2s));
+  EXPECT_THAT(finish_recording(/*has_later_report=*/false).failures,
+              ElementsAre(HasSubstr("unverified from 1.90 to 10.00 s")));
+}
+
+TEST_F(TrackCompletenessTest, AClosedTrackStillReportsItsLosses) {
+  record_message(1s);
+  lose_messages(1);
+  close_track(2s);
+  EXPECT_THAT(finish_recording(/*has_later_report=*/false).failures, ElementsAre(HasSubstr("messages 22 to 22")));
+}
+
+TEST_F(TrackCompletenessTest, ATrackThatIsClosedInItsFirstListingNeedsNoReport) {
+  completeness = TrackCompleteness({"a/*"}, {}, TimePoint());
+  completeness.record_listing({.track = "a/cues", .complete_time_us = INT64_MIN}, TimePoint(100ms));
+  EXPECT_THAT(finish_recording(/*has_later_report=*/false).failures, IsEmpty());
+}
+
+TEST_F(TrackCompletenessTest, AReopenedTrackHasNoGapAndMustConfirmItsEndAgain) {
+  close_track(2s);
+  ++epoch;
+  sequence = 0;
+  record_message(8s);
+  record_idle_report(9s);
+  EXPECT_THAT(finish_recording(/*has_later_report=*/false).failures,
+              ElementsAre(HasSubstr("a gap, unverified from 9.00 to 10.00 s")));
+}
+
+TEST_F(TrackCompletenessTest, TheSiteOfAClosedTrackMustStayReachable) {
+  close_track(2s);
+  record_sites(0s, 4s, {"a"}, {});
+  record_sites(4100ms, kStopTime, {"a"}, {"a"});
+  EXPECT_THAT(finish_recording(/*has_later_report=*/false).failures, ElementsAre(HasSubstr("site a was unreachable")));
+}
+
+// After a recorder's crash, a track's gap starts at the accounted time.
+TEST_F(TrackCompletenessTest, TheAccountOfASilentOrClosedTrackAdvances) {
+  record_message(1s);
+  record_idle_report(4s);
+  EXPECT_EQ(get_accounted_time(), TimePoint(4s));
+  close_track(5s);
+  record_sites(0s, 60s, {"a"}, {});
+  EXPECT_EQ(get_accounted_time(), TimePoint(60s - TrackCompleteness::kMaxSiteOutage));
 }
 
 TEST_F(TrackCompletenessTest, APatternWithoutATrackFails) {

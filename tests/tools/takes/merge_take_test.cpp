@@ -29,6 +29,7 @@ struct PartPlan {
   std::optional<Duration> clock_error = 2ms;
   Duration clock_offset{};
   std::string take_name = "run";
+  Duration join_duration{};  // Before the first frame.
 };
 
 class MergeTakeTest : public testing::Test {
@@ -39,7 +40,7 @@ class MergeTakeTest : public testing::Test {
     PartReport report{.take_name = plan.take_name,
                       .site_name = plan.site_name,
                       .start_time = start_time,
-                      .join_time = start_time + plan.first_second * 1s,
+                      .join_time = start_time + plan.first_second * 1s - plan.join_duration,
                       .clock_error = plan.clock_error,
                       .site_names = {"lon", "nyc"},
                       .sources = {{.name = plan.site_name + "/0"}}};
@@ -48,6 +49,7 @@ class MergeTakeTest : public testing::Test {
     for (int second = plan.first_second; second < plan.end_second; ++second) {
       SourceAccount& source = report.sources[0];
       source.last_item_time = start_time + second * 1s;
+      if (source.item_count == 0) source.first_item_time = source.last_item_time;
       source.item_count += 2;
       const auto time_ns = static_cast<uint64_t>(source.last_item_time.time_since_epoch() / 1ns);
       const bool is_private = second >= plan.off_air_seconds.first && second < plan.off_air_seconds.second;
@@ -127,6 +129,14 @@ TEST_F(MergeTakeTest, ACrashCostsTheTimeFromTheLastChunkToTheNextPart) {
   EXPECT_FALSE(merge_parts());
   EXPECT_EQ(items["nyc/0"].size(), 6);
   EXPECT_THAT(gap_texts, ElementsAre(HasSubstr("nyc/0: unverified from 2.00 to 7.00 s (the file ends early")));
+}
+
+TEST_F(MergeTakeTest, TheGapOfACrashEndsAtTheFirstFrameOfTheNextPart) {
+  write_part({"lon"});
+  write_part({.site_name = "nyc", .end_second = 3, .is_finished = false});
+  write_part({.site_name = "nyc", .first_second = 7, .join_duration = 400ms});
+  EXPECT_FALSE(merge_parts());
+  EXPECT_THAT(gap_texts, ElementsAre(HasSubstr("nyc/0: unverified from 2.00 to 7.00 s")));
 }
 
 TEST_F(MergeTakeTest, AMergedTakeKeepsItsGapsWhenItIsMergedAgain) {

@@ -5,9 +5,16 @@ import { createAirControls, createAirResultCheck, createWatcherList } from "./ai
 import { createGraphs } from "./graphs.js";
 import { patchElement } from "./patch.js";
 import { createEventList, createProblemGroups, getVerdict } from "./problems.js";
-import { type Gateway, filterBySite, getSiteNames, type SpaceHistory, type SpaceStatus } from "./status.js";
+import {
+  type Gateway,
+  filterBySite,
+  filterProblemsBySite,
+  getSiteNames,
+  type SpaceHistory,
+  type SpaceStatus,
+} from "./status.js";
 import { StatusSource, TokenError } from "./status_source.js";
-import { createStreamButtons, createTree, searchTrees } from "./streams.js";
+import { createStreamButtons, createTree, findRefusedTree, moveStreamFocus, searchTrees } from "./streams.js";
 import { createAudienceTable, createDropTable, createLinkTable, createSiteTable, createViewerTable } from "./tables.js";
 import { formatTime } from "./time_text.js";
 
@@ -46,6 +53,7 @@ function renderStreams(status: SpaceStatus): void {
   );
   selectedStream ??= (
     trees.find((tree) => tree.stream === searchInput.value.trim()) ??
+    findRefusedTree(status, searchInput.value, trees) ??
     trees.find((tree) => tree.nodes.length > 1) ??
     trees[0]
   )?.stream;
@@ -69,7 +77,7 @@ function renderPage(): void {
   );
   const site = siteFilter.value;
   const gateways = filterBySite(spaceStatus.gateways, site);
-  patchElement("problems", ...createProblemGroups(filterBySite(problems, site)));
+  patchElement("problems", ...createProblemGroups(filterProblemsBySite(problems, site)));
   patchElement("air", ...createAirControls(own));
   patchElement("watchers", ...createWatcherList(spaceStatus));
   patchElement("sites", createSiteTable(site ? [site] : names, gateways, problems));
@@ -151,6 +159,7 @@ getElement("streams").onclick = ({ target }) => {
   if (target instanceof HTMLButtonElement) selectedStream = target.dataset.key;
   renderPage();
 };
+getElement("streams").onkeydown = moveStreamFocus;
 getElement("token-form").onsubmit = (event) => {
   event.preventDefault();
   location.replace(`#token=${encodeURIComponent((getElement("token") as HTMLInputElement).value.trim())}`);

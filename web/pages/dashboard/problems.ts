@@ -1,6 +1,6 @@
 // The verdict, the current problems and the log of events. The gateway decides what is a problem, and words it.
 import { createElement } from "../dom.js";
-import type { Problem } from "./status.js";
+import { filterBySite, type Problem } from "./status.js";
 import { formatDuration, formatTime } from "./time_text.js";
 
 const MAX_UNFOLDED_COUNT = 3;
@@ -35,6 +35,18 @@ function describeFaults(problems: Problem[]): Verdict | undefined {
   };
 }
 
+/** For example "lon, nyc (camera 0, the sound)". A problem without a subject concerns its whole site. */
+function describeOffAirSources(problems: Problem[]): string {
+  const sites = [...new Set(problems.map(({ site }) => site))];
+  if (sites.length > MAX_UNFOLDED_COUNT) return `sources at ${describeSites(problems)}`;
+  const describeSite = (site: string) => {
+    const subjects = filterBySite(problems, site).map(({ subject }) => subject);
+    if (subjects.includes("")) return site;
+    return `${site} (${subjects.length > MAX_UNFOLDED_COUNT ? `${subjects.length} sources` : subjects.join(", ")})`;
+  };
+  return sites.map(describeSite).join(", ");
+}
+
 export function getVerdict(problems: Problem[]): Verdict {
   const faults = describeFaults(problems);
   const offAir = problems.filter(({ kind }) => kind === "off_air");
@@ -44,12 +56,8 @@ export function getVerdict(problems: Problem[]): Verdict {
       ? { text: "No faults, but some streams are coarse", className: "notice" }
       : { text: "No faults", className: "good" };
   }
-  const sources =
-    offAir.length > MAX_UNFOLDED_COUNT
-      ? `cameras at ${describeSites(offAir)}`
-      : offAir.map(({ site, subject }) => `${site} ${subject}`.trim()).join(", ");
   return {
-    text: `${faults ? `${faults.text}. ` : ""}Off the air: ${sources}`,
+    text: `${faults ? `${faults.text}. ` : ""}Off the air: ${describeOffAirSources(offAir)}`,
     className: faults?.className ?? "notice",
   };
 }

@@ -9,7 +9,11 @@ export interface Problem {
   remedy: string;
   /** Empty if no viewer is known to lose anything. */
   cost: string;
+  /** The sites of the viewers that `cost` counts. `site` is that of the cause. */
+  viewer_sites: string[];
   is_recurring: boolean;
+  /** A recurring problem, between its appearances. */
+  is_recovered: boolean;
   since_unix_s: number;
   duration_s: number;
   has_ended: boolean;
@@ -143,6 +147,12 @@ export function getSiteNames(status: SpaceStatus): string[] {
 /** An empty `site` selects every entry. */
 export function filterBySite<T extends { site: string }>(entries: T[], site: string): T[] {
   return entries.filter((entry) => site === "" || entry.site === site);
+}
+
+/** The problems that `site` causes, and then those that cost its viewers something. An empty `site` selects all. */
+export function filterProblemsBySite(problems: Problem[], site: string): Problem[] {
+  const remoteProblems = problems.filter((problem) => problem.site !== site && problem.viewer_sites.includes(site));
+  return [...filterBySite(problems, site), ...remoteProblems];
 }
 
 export function getStateClass(state: string): string {

@@ -4,24 +4,64 @@ import {
   describeRankedStream,
   getRankedStreamClass,
   getStateClass,
+  type RankedStream,
   type SpaceStatus,
   type Tree,
   type TreeNode,
 } from "./status.js";
 
-/** The streams whose name contains `query`, or that a viewer with such a name ranks. */
-export function searchTrees(status: SpaceStatus, query: string): Tree[] {
-  const isMatch = (name: string) => name.toLowerCase().includes(query.trim().toLowerCase());
-  const viewers = status.gateways.flatMap((gateway) => gateway.viewers.filter(({ name }) => isMatch(name)));
-  const rankedStreams = new Set(viewers.flatMap(({ ranking }) => ranking.map(({ stream }) => stream)));
-  return status.trees.filter(({ stream }) => isMatch(stream) || rankedStreams.has(stream));
+function isMatch(name: string, query: string): boolean {
+  return name.toLowerCase().includes(query.trim().toLowerCase());
 }
 
+/** The rankings of the viewers whose name contains `query`. */
+function searchRankings(status: SpaceStatus, query: string): RankedStream[] {
+  const viewers = status.gateways.flatMap((gateway) => gateway.viewers.filter(({ name }) => isMatch(name, query)));
+  return viewers.flatMap(({ ranking }) => ranking);
+}
+
+/** The streams whose name contains `query`, or that a viewer with such a name ranks. */
+export function searchTrees(status: SpaceStatus, query: string): Tree[] {
+  const rankedStreams = new Set(searchRankings(status, query).map(({ stream }) => stream));
+  return status.trees.filter(({ stream }) => isMatch(stream, query) || rankedStreams.has(stream));
+}
+
+/** The one of `trees` that is ranked first among the refused streams of the viewers whose name contains `query`. */
+export function findRefusedTree(status: SpaceStatus, query: string, trees: Tree[]): Tree | undefined {
+  const treesByStream = new Map(trees.map((tree) => [tree.stream, tree]));
+  const entry = searchRankings(status, query).find(({ stream, is_refused }) => is_refused && treesByStream.has(stream));
+  return entry && treesByStream.get(entry.stream);
+}
+
+/** The buttons are one tab stop, and `moveStreamFocus` moves between them. */
 export function createStreamButtons(trees: Tree[], selectedStream: string | undefined): HTMLElement[] {
   if (trees.length === 0) return [createElement("small", {}, "No stream matches")];
-  return trees.map(({ stream }) =>
-    createElement("button", { "data-key": stream, "aria-pressed": String(stream === selectedStream) }, stream),
+  const tabStopIndex = Math.max(
+    0,
+    trees.findIndex(({ stream }) => stream === selectedStream),
   );
+  return trees.map(({ stream }, index) =>
+    createElement(
+      "button",
+      {
+        "data-key": stream,
+        "aria-pressed": String(stream === selectedStream),
+        tabindex: index === tabStopIndex ? 0 : -1,
+      },
+      stream,
+    ),
+  );
+}
+
+/** An arrow key focuses and selects the previous or the next stream's button. */
+export function moveStreamFocus(event: KeyboardEvent): void {
+  if (!(event.target instanceof HTMLButtonElement) || !event.key.startsWith("Arrow")) return;
+  const isBackward = event.key === "ArrowLeft" || event.key === "ArrowUp";
+  const button = isBackward ? event.target.previousElementSibling : event.target.nextElementSibling;
+  event.preventDefault();
+  if (!(button instanceof HTMLButtonElement)) return;
+  button.focus();
+  button.click();
 }
 
 function createViewerItems(status: SpaceStatus, stream: string, site: string): HTMLElement[] {

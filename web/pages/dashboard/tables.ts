@@ -3,7 +3,7 @@ import { createElement, type Child } from "../dom.js";
 import {
   compareNames,
   describeRankedStream,
-  filterBySite,
+  filterProblemsBySite,
   getRankedStreamClass,
   type Gateway,
   type Problem,
@@ -49,12 +49,21 @@ function createUsageCell(useMbps: number, capacityMbps: number, severity: string
   return createSpan(severity, `${useMbps.toFixed(1)} of ${capacityMbps.toFixed(1)}`);
 }
 
-function createFaultCell(problems: Problem[], hasReport: boolean): HTMLElement {
-  const faults = problems.filter(({ kind, severity }) => severity !== "notice" || kind === "off_air");
-  if (!faults[0]) return hasReport ? createSpan("good", "OK") : createSpan("muted", "no report");
-  const { kind, subject } = faults[0];
+function describeFault({ kind, subject, site, is_recovered }: Problem, rowSite: string): string {
   const name = kind === "off_air" ? `${subject} off the air`.trim() : kind.replaceAll("_", " ");
-  return createSpan(faults[0].severity, faults.length > 1 ? `${name}, and ${faults.length - 1} more` : name);
+  if (is_recovered) return `recovered from ${name}`;
+  return site === rowSite ? name : `lacks streams: ${name} at ${site}`;
+}
+
+function createFaultCell(problems: Problem[], site: string, hasReport: boolean): HTMLElement {
+  const faults = filterProblemsBySite(problems, site)
+    .filter((problem) => problem.severity !== "notice" || (problem.kind === "off_air" && problem.site === site))
+    .sort((left, right) => Number(left.is_recovered) - Number(right.is_recovered));
+  const [first] = faults;
+  if (!first) return hasReport ? createSpan("good", "OK") : createSpan("muted", "no report");
+  const remainder = faults.length > 1 ? `, and ${faults.length - 1} more` : "";
+  const severity = first.site === site ? first.severity : "warning";
+  return createSpan(first.is_recovered ? "notice" : severity, describeFault(first, site) + remainder);
 }
 
 function createSiteCells(gateway: Gateway, problems: Problem[]): Child[] {
@@ -77,7 +86,7 @@ function createSiteCells(gateway: Gateway, problems: Problem[]): Child[] {
 export function createSiteTable(names: string[], gateways: Gateway[], problems: Problem[]): HTMLElement {
   const rows = names.map((name): Row => {
     const gateway = gateways.find(({ site, active_index }) => site === name && active_index !== null);
-    const faultCell = createFaultCell(filterBySite(problems, name), gateway !== undefined);
+    const faultCell = createFaultCell(problems, name, gateway !== undefined);
     // Sites without a report come first.
     return {
       key: `${gateway ? 1 : 0} ${name}`,
@@ -116,6 +125,8 @@ export function createViewerTable(gateways: Gateway[], problems: Problem[]): HTM
       gateway,
       cells: [
         viewer.name,
+        // The refusals' reasons come first, so that a phone shows them without scrolling.
+        createSpan("list", ...viewer.ranking.map(createStreamChip)),
         gateway.site,
         viewer.is_paused ? "paused" : viewer.ranking.length > 0 ? viewer.quality.toFixed(2) : "no view",
         viewer.latency_ms > 0 && !viewer.is_paused ? `${viewer.latency_ms.toFixed(0)} ms` : "",
@@ -125,11 +136,10 @@ export function createViewerTable(gateways: Gateway[], problems: Problem[]): HTM
           findSeverity(problems, gateway.site, `viewer ${viewer.name}`),
         ),
         String(viewer.refusal_count),
-        createSpan("list", ...viewer.ranking.map(createStreamChip)),
       ],
     })),
   );
-  return createTable(["Viewer", "Site", "Quality", "Latency", "Last hop Mbps", "Refusals so far", "Ranking"], rows);
+  return createTable(["Viewer", "Ranking", "Site", "Quality", "Latency", "Last hop Mbps", "Refusals so far"], rows);
 }
 
 export function createAudienceTable(gateways: Gateway[]): HTMLElement {

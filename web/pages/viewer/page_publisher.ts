@@ -1,4 +1,4 @@
-// Publishes on the tracks that a gateway offers to pages (kPageTracks in page_tracks.h). It opens them at every gateway
+// Publishes on the tracks that a gateway offers to pages (kPageTracks in page_track_kinds.h). It opens them at every gateway
 // that the viewer is connected to, and sends each message to the active one. The gateway enforces the access.
 import type { ViewerStatus } from "viewcast";
 import { isDirectorToken, isGuestToken, loadToken } from "../token.js";

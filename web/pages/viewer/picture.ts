@@ -36,7 +36,11 @@ export class Picture {
     this.#scene.background = new THREE.Color(BACKGROUND_COLOR);
     this.#scene.fog = new THREE.Fog(BACKGROUND_COLOR, 8, 30);
     this.#startRendering();
-    new ResizeObserver(() => this.#resizeCanvas()).observe(getElement("picture"));
+    // Resizing clears the canvas, after this frame's rendering.
+    new ResizeObserver(() => {
+      this.#resizeCanvas();
+      if (!this.renderer.xr.isPresenting) this.renderer.render(this.#scene, this.camera);
+    }).observe(getElement("picture"));
   }
 
   /** The camera's pose in the shared space. In the mirror view, that is its reflection. */

@@ -23,7 +23,7 @@ struct LinkReport {
   SiteId receiver = SiteId::kNone;
   QueueReport queue;
   uint16_t delay_ms = 0;
-  bool is_silent = false;    // The sender does not hear `receiver`.
+  bool is_silent = false;    // The sender does not receive from `receiver`.
   uint8_t loss_percent = 0;  // Of the packets; 0 while loss repair delivers nearly every frame.
 
   static auto tie_fields(auto& self) {

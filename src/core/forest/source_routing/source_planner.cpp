@@ -108,7 +108,11 @@ void SourcePlanner::update_plan(TimePoint now, SpaceModel& model, const Catalog&
   }
   TreeSearch search(model.get_load(), tracks, random_);
   search.improve_trees();
-  update_refusals(now, model, catalog, search, tracks, requests);
+  const Refusals previous_refusals = std::exchange(refusals_, {});
+  update_uplink_bids(model, add_refusals(now, model, catalog, search, tracks, requests, previous_refusals,
+                                         /*is_for_edges=*/false));
+  search.add_edge_requests();
+  add_refusals(now, model, catalog, search, tracks, requests, previous_refusals, /*is_for_edges=*/true);
 
   const bool has_grown =
       std::ranges::any_of(size_estimates, [](const auto& entry) { return entry.second.growth_factor > 1; });
@@ -132,15 +136,16 @@ void SourcePlanner::update_plan(TimePoint now, SpaceModel& model, const Catalog&
   trees_ = std::move(trees);
 }
 
-void SourcePlanner::update_refusals(TimePoint now, const SpaceModel& model, const Catalog& catalog, TreeSearch& search,
-                                    std::span<const RoutedTrack> tracks, const std::map<TrackId, Requests>& requests) {
-  const Refusals previous_refusals = std::exchange(refusals_, {});
+PerSite<float> SourcePlanner::add_refusals(TimePoint now, const SpaceModel& model, const Catalog& catalog,
+                                           TreeSearch& search, std::span<const RoutedTrack> tracks,
+                                           const std::map<TrackId, Requests>& requests,
+                                           const Refusals& previous_refusals, bool is_for_edges) {
   PerSite<float> bids{};
   for (size_t index = 0; const auto& [id, track_requests] : requests) {
     const RoutedTrack& track = tracks[index++];
     std::vector<SiteIndex> bidders;
     for (SiteIndex site = 0; site < model.get_load().get_site_count(); ++site) {
-      if (track.values[site] <= 0) continue;
+      if (track.values[site] <= 0 || (track.values[site] < kMaxEdgeValue) != is_for_edges) continue;
       const std::pair key(id, model.get_site_id(site));
       if (track.needs_previous_track && !tracks[track.index - 1].tree.contains(site)) {
         const auto lower = refusals_.find({make_track_id(id.get_stream(), id.layer - 1), key.second});
@@ -164,6 +169,10 @@ void SourcePlanner::update_refusals(TimePoint now, const SpaceModel& model, cons
     }
     raise_uplink_bids(model.get_load(), track, bidders, bids);
   }
+  return bids;
+}
+
+void SourcePlanner::update_uplink_bids(const SpaceModel& model, const PerSite<float>& bids) {
   std::map<SiteId, float> uplink_bids;
   for (SiteIndex site = 0; site < model.get_load().get_site_count(); ++site) {
     const SiteId id = model.get_site_id(site);

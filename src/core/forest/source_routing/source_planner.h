@@ -50,8 +50,11 @@ class SourcePlanner {
   };
   using Refusals = std::map<std::pair<TrackId, SiteId>, Refusal>;
 
-  void update_refusals(TimePoint now, const SpaceModel& model, const Catalog& catalog, TreeSearch& search,
-                       std::span<const RoutedTrack> tracks, const std::map<TrackId, Requests>& requests);
+  // Explains the refusals of the requests for edges, or of the others. Returns their bids for each uplink.
+  PerSite<float> add_refusals(TimePoint now, const SpaceModel& model, const Catalog& catalog, TreeSearch& search,
+                              std::span<const RoutedTrack> tracks, const std::map<TrackId, Requests>& requests,
+                              const Refusals& previous_refusals, bool is_for_edges);
+  void update_uplink_bids(const SpaceModel& model, const PerSite<float>& bids);
   void prepare_track(TimePoint now, const SpaceModel& model, TrackId id, const TrackDescriptor& descriptor,
                      const Requests& requests, RoutedTrack& track);
   [[nodiscard]] PlannedTree make_planned_tree(const SpaceModel& model, TrackId id, const SiteTree& tree,

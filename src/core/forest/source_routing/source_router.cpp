@@ -37,7 +37,9 @@ LoadReport measure_queues(const SiteState& site, TimePoint now, const std::map<S
     if (node.subscription.is_granted()) report.downlink.reserved_rate += node.descriptor.rate;
     const BitRate rate = node.descriptor.rate * get_size_estimate(size_estimates, node.track).growth_factor;
     for (const ChildRequest& child : node.child_requests) {
-      if (!child.is_carried || (child.request.demand.is_speculative && !node.is_base_layer())) continue;
+      const SubtreeDemand& demand = child.request.demand;
+      if (!child.is_carried || (demand.is_speculative && !node.is_base_layer()) || site.yields_to_routed_copies(demand))
+        continue;
       link_rates[child.child] += rate;
       report.uplink.reserved_rate += rate;
     }
@@ -244,8 +246,10 @@ void SourceRouter::update_neighbors() {
   for (const SiteId id : std::views::keys(site_.neighbors)) {
     if (!channels_.contains(id) && reports_.at(site_.config.site).links.empty()) continue;
     NeighborRouting& routing = channels_[id].routing;
-    routing = {.is_routing = model_.find_site_index(id).has_value(),
-               .price = std::lerp(routing.price, kPriceShare * model_.estimate_inbound_price(id), kPriceGain)};
+    const std::optional index = model_.find_site_index(id);
+    routing = {.is_routing = index.has_value(),
+               .price = std::lerp(routing.price, kPriceShare * model_.estimate_inbound_price(id), kPriceGain),
+               .viewer_rate = to_bit_rate(index ? model_.get_load().sum_link_rates(0, *index, kMaxEdgeValue) : 0)};
   }
   const auto mark_in_use = [this](SiteId first, SiteId second) {
     if (first != site_.config.site && second != site_.config.site) return;
@@ -295,6 +299,14 @@ void SourceRouter::send_peerings(TimePoint now) {
 NeighborRouting SourceRouter::describe_neighbor(SiteId neighbor) const {
   const auto entry = channels_.find(neighbor);
   return entry == channels_.end() ? NeighborRouting() : entry->second.routing;
+}
+
+bool SourceRouter::routes_for_viewers() const {
+  const auto is_for_viewers = [](const LayerRequest& request) { return request.value.get_value() >= kMaxEdgeValue; };
+  return std::ranges::any_of(channels_,
+                             [](const auto& entry) { return entry.second.routing.viewer_rate > BitRate(); }) ||
+         std::ranges::any_of(
+             peerings_, [&](const auto& entry) { return std::ranges::any_of(entry.second.requests, is_for_viewers); });
 }
 
 const TrackStatus* SourceRouter::find_status(TrackId track) const {

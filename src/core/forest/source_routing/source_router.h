@@ -34,6 +34,8 @@ class SourceRouter {
   // kNever while no site requests a routed track, since the Forest's periodic update then suffices.
   [[nodiscard]] TimePoint get_plan_time() const { return peerings_.empty() ? kNever : plan_time_; }
   [[nodiscard]] NeighborRouting describe_neighbor(SiteId neighbor) const;
+  // Whether this site sends a routed copy, or is asked for one, that serves more than edges.
+  [[nodiscard]] bool routes_for_viewers() const;
   // Null unless this site requests the track from its source.
   [[nodiscard]] const TrackStatus* find_status(TrackId track) const;
   // Whether `site` requests an own track, and the plan does not serve it.

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <bitset>
+#include <utility>
+
+#include "core/forest/forest_types.h"
 
 namespace viewcast {
 namespace {
@@ -22,6 +25,7 @@ void SpaceLoad::reset_network(std::vector<SiteNetwork> sites) {
     *queue = {capacity, discipline, std::move(queue->copies)};
     ++queue;
   };
+  edge_copies_.clear();
   mean_uplink_price_ = 0;
   visited_copy_count_ = 0;
   for (const SiteNetwork& site : sites_) {
@@ -62,6 +66,16 @@ void SpaceLoad::insert_copy(const RoutedCopy& copy) {
 }
 
 void SpaceLoad::add_copies(std::span<const RoutedCopy> copies) {
+  std::vector<RoutedCopy> viewer_copies;
+  for (const RoutedCopy& copy : copies) (copy.value < kMaxEdgeValue ? edge_copies_ : viewer_copies).push_back(copy);
+  insert_copies(viewer_copies);
+}
+
+void SpaceLoad::add_edge_copies() {
+  insert_copies(std::exchange(edge_copies_, {}));
+}
+
+void SpaceLoad::insert_copies(std::span<const RoutedCopy> copies) {
   for (const RoutedCopy& copy : copies) insert_copy(copy);
   for_each_queue({}, copies, [&](size_t queue_index, QueueKind kind) {
     queues_[queue_index].lost_value = estimate_loss_after(queue_index, kind, {}, {});
@@ -124,6 +138,14 @@ float SpaceLoad::get_spare_rate(SiteIndex sender, SiteIndex receiver, QueueKind 
   const Queue& queue = queues_[get_queue_index({.sender = sender, .receiver = receiver}, kind)];
   float rate = queue.capacity.rate - queue.capacity.reserved_rate;
   for (const RoutedCopy& copy : queue.copies) rate -= copy.rate;
+  return rate;
+}
+
+float SpaceLoad::sum_link_rates(SiteIndex sender, SiteIndex receiver, float min_value) const {
+  float rate = 0;
+  for (const RoutedCopy& copy :
+       queues_[get_queue_index({.sender = sender, .receiver = receiver}, QueueKind::kLink)].copies)
+    rate += copy.value >= min_value ? copy.rate : 0;
   return rate;
 }
 

@@ -28,7 +28,9 @@ class SpaceLoad {
  public:
   // Removes every copy. `sites` has at most kMaxRoutedSiteCount entries.
   void reset_network(std::vector<SiteNetwork> sites);
+  // Those that serve only edges count only from add_edge_copies on.
   void add_copies(std::span<const RoutedCopy> copies);
+  void add_edge_copies();
   // `removed` are copies that were added before. Both spans belong to one track.
   void replace_copies(std::span<const RoutedCopy> removed, std::span<const RoutedCopy> added);
   // By how much replace_copies would raise the lost value. nullopt as soon as that is known to reach max_cost.
@@ -41,6 +43,8 @@ class SpaceLoad {
 
   // The capacity of a queue between the two sites that no track uses.
   [[nodiscard]] float get_spare_rate(SiteIndex sender, SiteIndex receiver, QueueKind kind) const;
+  // Of the copies on one link whose value is at least min_value.
+  [[nodiscard]] float sum_link_rates(SiteIndex sender, SiteIndex receiver, float min_value) const;
 
   // By the estimates since reset_network. Their CPU time is proportional to it.
   [[nodiscard]] size_t get_visited_copy_count() const { return visited_copy_count_; }
@@ -63,10 +67,12 @@ class SpaceLoad {
   [[nodiscard]] float estimate_loss_after(size_t queue_index, QueueKind kind, std::span<const RoutedCopy> removed,
                                           std::span<const RoutedCopy> added) const;
   void for_each_queue(std::span<const RoutedCopy> removed, std::span<const RoutedCopy> added, const auto& visit) const;
+  void insert_copies(std::span<const RoutedCopy> copies);
   void insert_copy(const RoutedCopy& copy);
 
   std::vector<SiteNetwork> sites_;
   std::vector<Queue> queues_;
+  std::vector<RoutedCopy> edge_copies_;  // Until add_edge_copies.
   float mean_uplink_price_ = 0;
   mutable size_t visited_copy_count_ = 0;
   mutable std::vector<const RoutedCopy*> order_;  // Reused by each estimate.

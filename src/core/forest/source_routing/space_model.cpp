@@ -14,13 +14,13 @@ QueueCapacity make_capacity(const QueueReport& queue) {
   return {to_model_rate(queue.capacity), to_model_rate(queue.reserved_rate)};
 }
 
-// A site that nobody hears may be in a takeover, and keeps its links.
+// A site from which nobody receives may be in a takeover, and keeps its links.
 bool has_failed(const LinkReport& link, const std::map<SiteId, LoadReport>& reports) {
-  const auto hears_receiver = [&](const LinkReport& other) {
+  const auto has_inbound_packets = [&](const LinkReport& other) {
     return other.receiver == link.receiver && !other.is_silent;
   };
   return link.is_silent && std::ranges::any_of(reports, [&](const auto& entry) {
-           return std::ranges::any_of(entry.second.links, hears_receiver);
+           return std::ranges::any_of(entry.second.links, has_inbound_packets);
          });
 }
 

@@ -55,7 +55,11 @@ class CopyDifference {
 
 TreeSearch::TreeSearch(SpaceLoad& load, std::span<RoutedTrack> tracks, Random& random)
     : load_(load), tracks_(tracks), random_(random), copies_(tracks.size()) {
-  for (const RoutedTrack& track : tracks_) {
+  for (RoutedTrack& track : tracks_) {
+    for (SiteIndex site = 0; site < load_.get_site_count(); ++site) {
+      if (track.values[site] > 0 && track.values[site] < kMaxEdgeValue)
+        edge_requests_.push_back({&track, site, std::exchange(track.values[site], 0), track.tree});
+    }
     const auto has_use = [&](SiteIndex site) {
       return track.values[site] > 0 && (!track.needs_previous_track || tracks_[track.index - 1].tree.contains(site));
     };
@@ -111,29 +115,56 @@ void TreeSearch::improve_trees() {
   shed_overload();
   max_visited_copy_count_ = load_.get_visited_copy_count() + kMaxVisitedCopyCount;
   std::vector<Position> positions;
-  std::vector<Position> edge_positions;  // They get only the capacity and the evaluations that the others leave.
   for (const RoutedTrack& track : tracks_) {
     for (SiteIndex site = 0; site < load_.get_site_count(); ++site) {
       const RoutedCopy* copy = copies_[track.index].find_copy(site);
       const float value = copy != nullptr ? copy->value : track.values[site];
       // The random factor gives every position its turn when the evaluations do not suffice for all.
       if (value <= 0 || !track.is_reviewed[site]) continue;
-      (value < kMaxEdgeValue ? edge_positions : positions)
-          .push_back({static_cast<float>(random_.draw_uniform()) * track.rate / value, &track, site});
+      positions.push_back({static_cast<float>(random_.draw_uniform()) * track.rate / value, &track, site});
     }
   }
-  for (auto* list : {&positions, &edge_positions}) std::ranges::stable_sort(*list, {}, &Position::order);
-  const auto improve_positions = [this](const std::vector<Position>& list) {
-    for (const Position& position : list) {
-      if (has_work_budget()) improve_position(*position.track, position.site);
-    }
-  };
-  improve_positions(positions);
+  std::ranges::stable_sort(positions, {}, &Position::order);
+  for (const Position& position : positions) {
+    if (has_work_budget()) improve_position(*position.track, position.site);
+  }
   for (const Position& position : positions) {
     if (has_work_budget() && position.track->values[position.site] > 0 && !position.track->tree.contains(position.site))
       try_exchange(*position.track, position.site);
   }
-  improve_positions(edge_positions);
+}
+
+void TreeSearch::add_edge_requests() {
+  load_.add_edge_copies();
+  std::vector<std::pair<float, const EdgeRequest*>> refused_requests;
+  for (const EdgeRequest& request : edge_requests_) {
+    RoutedTrack& track = *request.track;
+    track.values[request.site] = request.value;
+    if (track.tree.contains(request.site)) continue;  // It relays for viewers.
+    BestStep previous_path;
+    if (request.previous_tree.contains(request.site)) {
+      SiteTree tree = track.tree;
+      for (SiteIndex site = request.site; !track.tree.contains(site); site = tree.get_parent(site))
+        tree.set_parent(site, request.previous_tree.get_parent(site));
+      consider_tree(track, tree, previous_path);
+    }
+    if (previous_path.tree) {
+      apply_step({track.index, *previous_path.tree});
+    } else if (track.is_reviewed[request.site]) {
+      refused_requests.emplace_back(static_cast<float>(random_.draw_uniform()) * track.rate / request.value, &request);
+    }
+  }
+  std::ranges::sort(refused_requests);
+  for (const EdgeRequest* request : std::views::values(refused_requests)) {
+    if (!has_work_budget()) break;
+    const RoutedTrack& track = *request->track;
+    const std::optional step = find_best_step(track, request->site, 0);
+    const auto is_unmoved = [&](SiteIndex site) {
+      return !track.tree.contains(site) || step->tree.get_parent(site) == track.tree.get_parent(site);
+    };
+    if (step && std::ranges::all_of(std::views::iota(SiteIndex{0}, load_.get_site_count()), is_unmoved))
+      apply_step(*step);
+  }
 }
 
 bool TreeSearch::has_work_budget() const {

@@ -4,6 +4,9 @@
 // includes the other sources' copies. All sources thus raise one function, and their plans come to rest. A step changes
 // one site's position in one tree. An exchange adds a refused receiver at a loss, lets other copies give way, and is
 // undone unless the sum is a gain.
+//
+// The search does not see the requests and copies that serve only edges. They are added afterwards, where they cost the
+// other copies less than their own tiny value.
 #pragma once
 
 #include <limits>
@@ -21,11 +24,14 @@ class TreeSearch {
     float gain = 0;
   };
 
-  // Adds the copies of the tracks' present trees to `load`.
+  // Adds the copies of the tracks' present trees to `load`. Requests for edges have the value 0 until
+  // add_edge_requests.
   TreeSearch(SpaceLoad& load, std::span<RoutedTrack> tracks, Random& random);
 
   // Changes the tracks' trees, and `load` with them. The work per call is bounded.
   void improve_trees();
+  // Call it once, after improve_trees. It moves no other site. A request keeps its previous path while that is a gain.
+  void add_edge_requests();
 
   [[nodiscard]] const TreeCopies& get_copies(const RoutedTrack& track) const { return copies_[track.index]; }
   // nullopt if no step gains more than min_gain, or if `site` is outside the tree and no path's delay is within its
@@ -38,6 +44,13 @@ class TreeSearch {
   struct BestStep {
     float gain = 0;
     std::optional<SiteTree> tree;
+  };
+
+  struct EdgeRequest {
+    RoutedTrack* track = nullptr;
+    SiteIndex site = 0;
+    float value = 0;
+    SiteTree previous_tree;
   };
 
   [[nodiscard]] bool has_work_budget() const;
@@ -56,6 +69,7 @@ class TreeSearch {
   std::span<RoutedTrack> tracks_;
   Random& random_;
   std::vector<TreeCopies> copies_;  // By track index.
+  std::vector<EdgeRequest> edge_requests_;
   std::vector<Step> undo_steps_;
   size_t max_visited_copy_count_ = 0;
 };

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "core/forest/forest_types.h"
+
 namespace viewcast {
 namespace {
 
@@ -38,7 +40,9 @@ class TreeSearchTest : public testing::Test {
       SpaceLoad load;
       load.reset_network(sites_);
       load.add_copies(foreign_copies_);
-      TreeSearch(load, tracks_, random_).improve_trees();
+      TreeSearch search(load, tracks_, random_);
+      search.improve_trees();
+      search.add_edge_requests();
     }
   }
 
@@ -61,6 +65,31 @@ TEST_F(TreeSearchTest, SendsDirectlyWhileCapacityIsSpare) {
   add_track({0, 1, 1, 0.001F});
   run_plans();
   EXPECT_EQ(format_tree(0), "000");
+}
+
+TEST_F(TreeSearchTest, TheSlowPathOfARequestForEdgesDoesNotKeepItsSiteFromRelaying) {
+  sites_[0].delays_ms[1] = sites_[2].delays_ms[1] = 200;
+  sites_[2].delays_ms[3] = 100;
+  RoutedTrack& track = add_track({0, 1, 1, kMaxEdgeValue / 10}, 120);
+  track.budgets_ms[3] = 280;
+  track.is_reviewed[3] = false;
+  track.tree.set_parent(2, 0);
+  track.tree.set_parent(3, 2);
+  run_plans();
+  EXPECT_EQ(format_tree(0), "300");
+}
+
+TEST_F(TreeSearchTest, ARequestForEdgesKeepsItsPathUntilAViewerNeedsTheUplink) {
+  sites_[0].uplink.rate = 1.4F * kRate;
+  add_track({0, 0, 0, kMaxEdgeValue / 10});
+  run_plans();
+  tracks_[0].is_reviewed.fill(false);
+  run_plans();
+  EXPECT_EQ(format_tree(0), "--0");
+  add_track({0, 0.1F});
+  run_plans();
+  EXPECT_EQ(format_tree(0), "---");
+  EXPECT_EQ(format_tree(1), "0--");
 }
 
 TEST_F(TreeSearchTest, ShedsALargeOverloadInPlansOfBoundedWork) {

@@ -1,499 +1,0 @@
-# Every bug of the work on 0.4.0
-
-One row for each of the 490 `bug-*` files, open ones first. Some files cover several bugs of one cause, and some a
-regression that no release had. A model assigned each result from the file's text. "Shown impossible" means that the file
-gives an argument, usually two runs with the same input that need different answers. The
-[README](../README.md#known-issues) has the triggers and tests of the open bugs.
-
-| Bug | Result |
-| --- | --- |
-| [Graceful stop loses frames](bug-graceful-stop-loses-frames.md) | Tried and failed |
-| [Idle line reported full](bug-idle-line-reported-full.md) | Tried and failed |
-| [A dip of several seconds behind a short queue blanks the viewer after it has ended](bug-long-uplink-dip-blanks-viewer.md) | Tried and failed |
-| [Lower ranks get an upper layer that the top rank lacks](bug-lower-rank-admitted-instead-of-higher.md) | Tried and failed |
-| [A stream that barely fits displaces a small one that does](bug-marginal-stream-displaces-small-stream.md) | Tried and failed |
-| [A replay aligns the ticks to a free-running camera that started later](bug-replay-aligns-ticks-to-later-camera.md) | Tried and failed |
-| [Cameras of 15 and 30 fps on one sync master do not share an instant](bug-selected-exposures-miss-rig-partner.md) | Tried and failed |
-| [Site scope needs reference](bug-site-scope-needs-reference.md) | Tried and failed |
-| [Starved gateways lose frames of the top rank](bug-starved-gateways-lose-top-rank.md) | Tried and failed |
-| [A small track loses messages beside two tracks with large ones](bug-large-messages-displace-small-track.md) | Not reached |
-| [Slow recoveries and a stale reason under lasting faults](bug-lasting-faults-leave-low-quality.md) | Not reached |
-| [What the schedules with low quality or a false `uplink_full` wait for](bug-low-quality-schedules-by-cause.md) | Not reached |
-| [Open bugs that had no test](bug-open-without-tests.md) | Not reached |
-| [Siblings that reconnect lose track messages](bug-reconnecting-siblings-lose-track-messages.md) | Not reached |
-| [A replay leaves the ticks where the take's ticks moved](bug-replay-keeps-recorded-phase-change.md) | Not reached |
-| [A successor's resent track messages overfill a downlink](bug-resent-messages-fill-downlink.md) | Not reached |
-| [Scope `site` refuses a timely second rank](bug-site-scope-refuses-timely-second-rank.md) | Not reached |
-| [A camera's slow link is reported as late publication](bug-slow-link-is-blamed-on-camera.md) | Not reached |
-| [A takeover takes over 1 s in a large space](bug-slow-takeover-in-large-space.md) | Not reached |
-| [A takeover forgets the subscription to a stalled track](bug-takeover-forgets-stalled-track.md) | Not reached |
-| [One gateway crash ends guests' views if the other site is dead](bug-dead-site-makes-failover-refuse-guests.md) | Shown impossible |
-| [Reason changes within 5 s](bug-reason-changes-within-5-s.md) | Shown impossible |
-| [Two route changes cost streams that release 0.3.0 delivered](bug-route-changes-that-match-clock-faults.md) | Shown impossible |
-| [Slow recovery with large keyframes](bug-slow-recovery-with-large-keyframes.md) | Shown impossible |
-| [A stopped rig is not `offline` for 10 s](bug-stopped-rig-is-not-offline.md) | Shown impossible |
-| [Two active gateways together exceed `uplink_limit_mbps`](bug-two-active-gateways-exceed-limit.md) | Shown impossible |
-| [A blank viewer is outbid by viewers that have a stream](bug-blank-viewer-outbid-at-its-limit.md) | Partly fixed; the rest tried and failed |
-| [A distant browser on a slow link loses base layers](bug-distant-slow-browser-loses-base-layers.md) | Partly fixed; the rest tried and failed |
-| [A faster pipe breaks a top rank of 24 fps](bug-faster-pipe-breaks-24-fps-top-rank.md) | Partly fixed; the rest tried and failed |
-| [A pipe's frame expires while the camera holds it](bug-held-pipe-frame-misses-deadline.md) | Partly fixed; the rest tried and failed |
-| [Viewers are blank for seconds on thin uplinks](bug-known-blank-views-on-thin-uplinks.md) | Partly fixed; the rest tried and failed |
-| [A large track message overflows a short queue](bug-large-message-overflows-short-queue.md) | Partly fixed; the rest tried and failed |
-| [Late frames on a full thin uplink without a time source](bug-late-frames-on-full-thin-uplink.md) | Partly fixed; the rest tried and failed |
-| [Viewers behind a shared link with a long queue go blank](bug-long-shared-queue-blanks-viewers.md) | Partly fixed; the rest tried and failed |
-| [A gateway that loses only its nearest site counts as isolated](bug-loss-of-nearest-site-counts-as-isolation.md) | Partly fixed; the rest tried and failed |
-| [An outside subscriber gets no messages of a track that fits its line](bug-outside-subscriber-gets-no-messages.md) | Partly fixed; the rest tried and failed |
-| [Pacing makes timely track messages late](bug-pacing-makes-messages-late.md) | Partly fixed; the rest tried and failed |
-| [Frames that reach a pipe in pairs are lost](bug-paired-pipe-frames-break-chain.md) | Partly fixed; the rest tried and failed |
-| [Probes of a link without frames drop track messages](bug-probes-drop-track-messages.md) | Partly fixed; the rest tried and failed |
-| [Removed site stays in space](bug-removed-site-stays-in-space.md) | Partly fixed; the rest tried and failed |
-| [Repaired frames dropped without count](bug-repaired-frames-dropped-without-count.md) | Partly fixed; the rest tried and failed |
-| [A pause in a replayed stream ends its main layer](bug-replay-loses-main-layer-after-pause.md) | Partly fixed; the rest tried and failed |
-| [Opposite route changes were taken for a small clock step](bug-route-changes-taken-for-small-step.md) | Partly fixed; the rest tried and failed |
-| [With sync scope `site`, a faster camera displaces its site's other cameras](bug-site-scope-faster-camera-displaces-its-site.md) | Partly fixed; the rest tried and failed |
-| [A slow browser loses frames of a distant top rank](bug-slow-browser-loses-distant-top-rank.md) | Partly fixed; the rest tried and failed |
-| [Spread copies reach a distant outside subscriber too late](bug-spread-copies-reach-subscriber-late.md) | Partly fixed; the rest tried and failed |
-| [A standby that reaches only an outside viewer takes over, and blanks its studio](bug-standby-without-cameras-takes-over.md) | Partly fixed; the rest tried and failed |
-| [A site that started during a download had instants of 86 ms](bug-start-during-download.md) | Partly fixed; the rest tried and failed |
-| [The top rank loses frames behind a policer or beside TCP](bug-top-rank-loses-frames-on-shared-lines.md) | Partly fixed; the rest tried and failed |
-| [Tracks keep overfilling a line that has become slower](bug-tracks-overfill-fallen-downlink.md) | Partly fixed; the rest tried and failed |
-| [Inter-coded streams of several sites at 60 frames per second](bug-view-change-breaks-chains-at-60-fps.md) | Partly fixed; the rest tried and failed |
-| [A viewer gets no remote stream while others get their second rank](bug-viewer-stays-blank-behind-other-viewers.md) | Partly fixed; the rest tried and failed |
-| [The advice ignores the camera's own link](bug-advice-ignores-camera-link.md) | Partly fixed; the rest not reached |
-| [The wait for a backup route delays audio](bug-backup-route-wait-delays-audio.md) | Partly fixed; the rest not reached |
-| [A browser with a track subscription stays blank after its link recovers](bug-browser-stays-blank-after-dip.md) | Partly fixed; the rest not reached |
-| [With sync scope `site`, a distant lower rank costs higher ranks their frames](bug-distant-lower-rank-costs-higher-ranks.md) | Partly fixed; the rest not reached |
-| [Failing fault schedules](bug-failing-fault-schedules.md) | Partly fixed; the rest not reached |
-| [False reasons and causes of refusals, by cause](bug-false-reasons-by-cause.md) | Partly fixed; the rest not reached |
-| [A source faster than its FLV timestamps stayed blank after a pause](bug-fast-source-blank-after-pause.md) | Partly fixed; the rest not reached |
-| [Granted key frames never arrive](bug-granted-keyframes-never-arrive.md) | Partly fixed; the rest not reached |
-| [A flood of Hellos delays new sessions (partly open)](bug-handshake-flood-from-many-addresses.md) | Partly fixed; the rest not reached |
-| [In an outage, the cameras follow a rival without viewers](bug-isolated-rival-without-viewers-takes-cameras.md) | Partly fixed; the rest not reached |
-| [Late frames on an asymmetric route without a time source](bug-late-frames-after-asymmetric-route-heals.md) | Partly fixed; the rest not reached |
-| [The restart of a site's only gateway swaps the admitted tracks](bug-lone-restart-swaps-admitted-tracks.md) | Partly fixed; the rest not reached |
-| [Cues from off periods leave a track listed as unreachable](bug-off-air-cues-make-track-unreachable.md) | Partly fixed; the rest not reached |
-| [A takeover during an off period swaps outside subscribers](bug-off-air-takeover-swaps-subscribers.md) | Partly fixed; the rest not reached |
-| [One queued packet hides a healed route](bug-one-queued-packet-hides-healed-route.md) | Partly fixed; the rest not reached |
-| [Two sites stay blank if only their standbys reach each other](bug-only-standbys-reach-each-other.md) | Partly fixed; the rest not reached |
-| [Other sites lose a track's first messages after its publisher was paused](bug-paused-publisher-loses-messages.md) | Partly fixed; the rest not reached |
-| [A link's prior survives its first overflow](bug-prior-survives-overflow.md) | Partly fixed; the rest not reached |
-| [A site closes its link to a rival for a relay that leaves no time for encoding](bug-relay-leaves-no-time-for-encoding.md) | Partly fixed; the rest not reached |
-| [A render loop loses the first cue after a gap](bug-render-loop-loses-cue-after-gap.md) | Partly fixed; the rest not reached |
-| [A gateway that a rival replaces misses track messages](bug-replaced-gateway-misses-track-messages.md) | Partly fixed; the rest not reached |
-| [`replay` exits with 0 after an outage of about a second](bug-replay-misses-short-outage.md) | Partly fixed; the rest not reached |
-| [A fallen uplink with a short queue is never measured, and its only stream stays blank](bug-short-queue-hides-uplink-drop.md) | Partly fixed; the rest not reached |
-| [A site follows a rival without cameras, instead of a relay](bug-site-keeps-rival-without-cameras.md) | Partly fixed; the rest not reached |
-| [Sync scope `site` drops the middle one of a site's three slower cameras](bug-site-scope-drops-middle-slower-camera.md) | Partly fixed; the rest not reached |
-| [With sync scope `site`, a local camera's phase costs a distant top rank its frames](bug-site-scope-loses-distant-top-rank.md) | Partly fixed; the rest not reached |
-| [With sync scope `site`, an inter-coded stream near the deadline never enters](bug-site-scope-never-defers-joining-stream.md) | Partly fixed; the rest not reached |
-| [A slow browser loses track messages](bug-slow-browser-loses-track-messages.md) | Partly fixed; the rest not reached |
-| [A site closes its link to a rival for a relay that is too slow](bug-slow-relay-replaces-link-to-rival.md) | Partly fixed; the rest not reached |
-| [A slow renderer gets only a lower rank](bug-slow-renderer-loses-top-rank.md) | Partly fixed; the rest not reached |
-| [Slow takeover after one way cut (partly fixed)](bug-slow-takeover-after-one-way-cut.md) | Partly fixed; the rest not reached |
-| [`viewcastsrc` flickers to a lower rank](bug-source-flickers-to-lower-rank.md) | Partly fixed; the rest not reached |
-| [A stored credential turns a stopped site into a site that is down](bug-stored-credential-marks-stopped-site-down.md) | Partly fixed; the rest not reached |
-| [A stream stays refused beside an idle relay](bug-stream-stays-refused-beside-idle-relay.md) | Partly fixed; the rest not reached |
-| [An `available` track delivers nothing near its deadline](bug-timely-track-messages-are-dropped.md) | Partly fixed; the rest not reached |
-| [Extra copies of a track that fits overfill a downlink](bug-track-copies-overfill-downlink.md) | Partly fixed; the rest not reached |
-| [A late frame of a pipe costs the rest of its group of pictures](bug-two-frames-in-one-tick-break-chain.md) | Partly fixed; the rest not reached |
-| [`audio send` muted cymbals](bug-audio-send-mutes-cymbals.md) | Partly fixed; the rest shown impossible |
-| [Hidden pictures leave an encoder with lookahead after `air on`](bug-encoder-lookahead-leaks-after-air-on.md) | Partly fixed; the rest shown impossible |
-| [Fast clock hides renewed credential](bug-fast-clock-hides-renewed-credential.md) | Partly fixed; the rest shown impossible |
-| [Firefox waits behind a frozen gateway](bug-firefox-waits-behind-frozen-gateway.md) | Partly fixed; the rest shown impossible |
-| [A pause next to a late frame blanks an FLV camera for 64 frames](bug-flv-pause-after-late-frame-blanks-camera.md) | Partly fixed; the rest shown impossible |
-| [An isolated gateway trusted a restored disk (partly open)](bug-isolated-old-disk-forgets-air-off.md) | Partly fixed; the rest shown impossible |
-| [The frames of an encoder that caught up slowly were stamped as fresh](bug-lagging-encoder-frames-stamped-fresh.md) | Partly fixed; the rest shown impossible |
-| [`camera --live` states a capture time after the exposure](bug-live-capture-time-is-late.md) | Partly fixed; the rest shown impossible |
-| [A pause that all of a site's processes shared gave false verified times](bug-machine-pause-shared-by-clients.md) | Partly fixed; the rest shown impossible |
-| [A one-way detour of one link cost a stream among three sites](bug-one-way-detour-refuses-stream.md) | Partly fixed; the rest shown impossible |
-| [A burst of cues made a complete take incomplete](bug-record-fails-after-cue-burst.md) | Partly fixed; the rest shown impossible |
-| [A wildcard hid a track that delivered nothing](bug-record-wildcard-ignores-undelivered-track.md) | Partly fixed; the rest shown impossible |
-| [Renaming a site ended its `air off`](bug-renamed-site-forgets-air-off.md) | Partly fixed; the rest shown impossible |
-| [A replaced gateway keeps sending after a confirmed `air off`](bug-replaced-gateway-leaks-after-air-off.md) | Partly fixed; the rest shown impossible |
-| [A restarted camera trusted a revoked gateway](bug-restarted-camera-trusts-revoked-gateway.md) | Partly fixed; the rest shown impossible |
-| [A running site is `site_down`](bug-restarted-site-called-down.md) | Partly fixed; the rest shown impossible |
-| [Revoked gateway confirms air off](bug-revoked-gateway-confirms-air-off.md) | Partly fixed; the rest shown impossible |
-| [The space clock exceeded its stated error after an NTP route change](bug-space-clock-error-after-ntp-route-change.md) | Partly fixed; the rest shown impossible |
-| [A stale peer address fails every wildcard recording](bug-stale-peer-address-fails-wildcard-recording.md) | Partly fixed; the rest shown impossible |
-| [`audio send --live` dates the samples behind a stall as new](bug-stalled-audio-stamped-fresh.md) | Partly fixed; the rest shown impossible |
-| [A third site brought back an ended `air off`](bug-third-site-returns-ended-off.md) | Partly fixed; the rest shown impossible |
-| [`air on` exits with 0, and the studio stays off the air](bug-air-on-misses-cut-off-sibling.md) | Fixed, except beside 0.3.0 |
-| [Two sites' reports about different rivals blank a viewer](bug-crossed-rival-reports-blank-site.md) | Fixed, except beside 0.3.0 |
-| [A standby that returns from isolation takes the site over](bug-isolated-standby-costs-track-messages.md) | Fixed, except beside 0.3.0 |
-| [A site that hears late of an `air on` drops frames and messages](bug-late-air-on-drops-relayed-messages.md) | Fixed, except beside 0.3.0 |
-| [A standby on 0.3.0 makes `record` call a complete take incomplete](bug-older-standby-stops-idle-reports.md) | Fixed, except beside 0.3.0 |
-| [An outage moves the cameras away from a studio's viewers](bug-outage-moves-cameras-from-viewers.md) | Fixed, except beside 0.3.0 |
-| [A credential newer than the backup could not be revoked](bug-restored-backup-cannot-revoke-renewed-credential.md) | Fixed, except beside 0.3.0 |
-| [A cut between the two active gateways is never repaired](bug-active-gateways-cut-off-without-takeover.md) | Fixed |
-| [The advised frame size exceeds the payload limit](bug-advice-exceeds-payload-limit.md) | Fixed |
-| [Advice resets while stream is refused](bug-advice-resets-while-stream-is-refused.md) | Fixed |
-| [Advised rate exceeds uplink](bug-advised-rate-exceeds-uplink.md) | Fixed |
-| [`air off` refused a camera that had not connected](bug-air-off-refuses-bundled-camera.md) | Fixed |
-| [A delayed `on` undid a later `off`](bug-air-on-delayed-by-pause-undoes-later-off.md) | Fixed |
-| [`air on` failed beside a gateway of 0.2.0](bug-air-on-fails-in-mixed-site-of-three.md) | Fixed |
-| [The last Annex B frame before a pause was dated at the resumption](bug-annex-b-frame-before-pause-is-dated-late.md) | Fixed |
-| [The last picture of an off period leaves after `air on`](bug-annex-b-frame-leaks-after-air-on.md) | Fixed |
-| [`audio receive --delay-ms` dropped late samples without a warning](bug-audio-delay-drops-samples-without-warning.md) | Fixed |
-| [`audio receive --exclude` ignored patterns](bug-audio-exclude-ignores-patterns.md) | Fixed |
-| [Audio receive fast sound card](bug-audio-receive-fast-sound-card.md) | Fixed |
-| [Less than a packet of off-air sound leaves after `air on`](bug-audio-remainder-leaks-after-air-on.md) | Fixed |
-| [Audio send exceeds own declared rate](bug-audio-send-exceeds-own-declared-rate.md) | Fixed |
-| [An unreadable first block hides a whole recording](bug-bad-first-sector-hides-recording.md) | Fixed |
-| [One unreadable block hides the rest of a recording](bug-bad-sector-ends-recording.md) | Fixed |
-| [Batched exposures are never selected](bug-batched-exposures-are-never-selected.md) | Fixed |
-| [Browser collapses after its round trip rises](bug-browser-collapses-after-round-trip-rises.md) | Fixed |
-| [The browser decodes malformed payloads](bug-browser-decodes-malformed-payload.md) | Fixed |
-| [The browser misplaces the points of a rounded pose](bug-browser-misplaces-rounded-pose.md) | Fixed |
-| [The browser rotates colours by their EXIF orientation](bug-browser-rotates-colors-by-exif.md) | Fixed |
-| [A browser test fails now and then while it removes its directory](bug-browser-test-removes-directory-in-use.md) | Fixed |
-| [`bundle` wrote a file that the gateway refuses](bug-bundle-accepts-invalid-http-table.md) | Fixed |
-| [A renewal dropped a viewer's limits](bug-bundle-renewal-drops-site-limits.md) | Fixed |
-| [Bundles had a list older than the ledger](bug-bundle-ships-list-older-than-ledger.md) | Fixed |
-| [A busy browser in the studio counts as outside](bug-busy-inside-browser-becomes-outside.md) | Fixed |
-| [Cameras follow a gateway that reaches no other site](bug-cameras-follow-isolated-gateway.md) | Fixed |
-| [Check accepts frames out of rank order](bug-check-accepts-frames-out-of-rank-order.md) | Fixed |
-| [Check accepts truncated history](bug-check-accepts-truncated-history.md) | Fixed |
-| [Clean viewer exit reported as fault](bug-clean-viewer-exit-reported-as-fault.md) | Fixed |
-| [A restart forgot a clock step](bug-clock-step-forgotten-beside-sibling.md) | Fixed |
-| [A restart in another time namespace forgot a clock step](bug-clock-step-forgotten-in-new-time-namespace.md) | Fixed |
-| [A lone gateway that restarted without a record of a clock fault trusted its source](bug-clock-step-forgotten-with-empty-disk.md) | Fixed |
-| [Clock votes spoiled a symmetric route](bug-clock-votes-cause-late-frames.md) | Fixed |
-| [Other clients blocked `air off`](bug-closing-websockets-block-air-off.md) | Fixed |
-| [The copies for a crashed gateway overfill its downlink](bug-copies-for-crashed-gateway-fill-downlink.md) | Fixed |
-| [A copy stays refused beside a parent that has room for it](bug-copy-refused-beside-idle-holder.md) | Fixed |
-| [A corrected offset triples chronyd's error for about 70 polls](bug-corrected-offset-triples-chrony-error.md) | Fixed |
-| [SIGILL where the kernel has disabled AVX](bug-cpu-without-xsave-crashes.md) | Fixed |
-| [An application crashed when it exited while a thread created its first client](bug-crash-at-exit-during-create.md) | Fixed |
-| [An application crashed when it exited with an open client](bug-crash-at-exit-during-handshake.md) | Fixed |
-| [One guest multiplied its bids](bug-credential-multiplies-its-bids.md) | Fixed |
-| [Two sites take over in lockstep, and stay blank](bug-crossed-paths-cause-endless-takeovers.md) | Fixed |
-| [A cut FLV tag was published as a damaged frame](bug-cut-flv-tag-is-published.md) | Fixed |
-| [A damaged, renamed or missing state meant on the air](bug-damaged-air-file-overwritten-as-on-air.md) | Fixed |
-| [A damaged air file of another index undoes `air on`](bug-damaged-leftover-air-file-undoes-air-on.md) | Fixed |
-| [A damaged list was ignored at the start](bug-damaged-revocation-list-ignored-at-start.md) | Fixed |
-| [A dead camera behind a thin relay stays refused for bandwidth](bug-dead-camera-behind-relay-stays-bandwidth.md) | Fixed |
-| [Dead cameras keep their ranks](bug-dead-cameras-keep-their-ranks.md) | Fixed |
-| [Dead site stays in layout](bug-dead-site-stays-in-layout.md) | Fixed |
-| [Dead slow camera stays between captures](bug-dead-slow-camera-stays-between-captures.md) | Fixed |
-| [Dead viewer listed as watching](bug-dead-viewer-listed-as-watching.md) | Fixed |
-| [One delay spike yields the viewers' line to a download for 30 s](bug-delay-spike-yields-line-to-download.md) | Fixed |
-| [A short detour before an outage leaves a site refused on symmetric routes](bug-detour-before-outage-refuses-site.md) | Fixed |
-| [A site that only dials hides an unreachable peer from `record`](bug-dial-out-site-hides-unreachable-peer.md) | Fixed |
-| [Distant browser is coarse](bug-distant-browser-is-coarse.md) | Fixed |
-| [Distant idle viewers cause takeovers](bug-distant-idle-viewers-cause-takeovers.md) | Fixed |
-| [A replay far from its gateway delivers nothing, and exits with 0](bug-distant-replay-delivers-nothing.md) | Fixed |
-| [Distant viewer blames camera clock](bug-distant-viewer-blames-camera-clock.md) | Fixed |
-| [doctor failed beside a healthy gateway without IPv6](bug-doctor-fails-with-ipv6-disabled.md) | Fixed |
-| [doctor hid a settings mismatch](bug-doctor-hides-settings-mismatch.md) | Fixed |
-| [doctor ignored the [http] files and the state directory](bug-doctor-ignores-http-files.md) | Fixed |
-| [`doctor` overstates round trips, and blames the studio's network](bug-doctor-overstates-round-trip.md) | Fixed |
-| [`doctor` calls an expired TLS certificate valid](bug-doctor-passes-expired-certificate.md) | Fixed |
-| [doctor passed a revoked gateway](bug-doctor-passes-revoked-gateway.md) | Fixed |
-| [`doctor` passes an HTTP address that cannot be bound](bug-doctor-passes-unusable-http-address.md) | Fixed |
-| [`doctor` reports the running gateway's own HTTP port as an error](bug-doctor-rejects-own-http-listener.md) | Fixed |
-| [`doctor` rejected the service's state directory](bug-doctor-rejects-service-state-directory.md) | Fixed |
-| [A fallen downlink interrupts a small track to keep a large one](bug-downlink-limit-interrupts-small-track.md) | Fixed |
-| [A download on a shared line blanks a viewer](bug-download-blanks-viewer.md) | Fixed |
-| [A dropped frame holds every instant until its deadline](bug-dropped-frames-delay-instants.md) | Fixed |
-| [Eighteenth site disables relaying](bug-eighteenth-site-disables-relaying.md) | Fixed |
-| [An empty FLV sequence header ended `viewcast camera`](bug-empty-flv-sequence-header.md) | Fixed |
-| [Streams were refused after a detour had ended](bug-ended-detour-refuses-streams.md) | Fixed |
-| [A viewer stays blank after another site's outage has ended](bug-ended-outage-leaves-viewer-blank.md) | Fixed |
-| [`export` and `replay` exit with 0 after a read error](bug-export-ignores-late-read-error.md) | Fixed |
-| [One flipped bit cost the rest of a recording, with exit code 0](bug-export-of-damaged-file-exits-0.md) | Fixed |
-| [False camera warnings after sibling cut](bug-false-camera-warnings-after-sibling-cut.md) | Fixed |
-| [False offline when layer is omitted](bug-false-offline-when-layer-is-omitted.md) | Fixed |
-| [False slow camera after takeover](bug-false-slow-camera-after-takeover.md) | Fixed |
-| [Far dancer is not located](bug-far-dancer-is-not-located.md) | Fixed |
-| [A viewer stayed inside for good](bug-far-viewer-inside-after-clock-step.md) | Fixed |
-| [Fast source exceeds declared message rate](bug-fast-source-exceeds-declared-message-rate.md) | Fixed |
-| [A fast track stops for good after a long stall](bug-fast-track-stops-after-long-stall.md) | Fixed |
-| [First track message lost at own site](bug-first-track-message-lost-at-own-site.md) | Fixed |
-| [One flipped bit in a compression name made a recording unreadable](bug-flipped-compression-name-loses-recording.md) | Fixed |
-| [A pause of 0.4 s in a pipe blanked its stream for 4.7 s](bug-flv-capture-time-from-frame-count.md) | Fixed |
-| [Frames before first connection expire early](bug-frames-before-first-connection-expire-early.md) | Fixed |
-| [Gateway stall drops timely track messages](bug-gateway-stall-drops-timely-track-messages.md) | Fixed |
-| [Gateway with source none isolates site](bug-gateway-with-source-none-isolates-site.md) | Fixed |
-| [A site never rejoins after SIGTERM](bug-graceful-restart-never-rejoins.md) | Fixed |
-| [Grid phases stay apart after outage](bug-grid-phases-stay-apart-after-outage.md) | Fixed |
-| [A guest could force a takeover](bug-guest-forces-takeover.md) | Fixed |
-| [A guest's link without limits counts as inside](bug-guest-link-without-limits-is-inside.md) | Fixed |
-| [A guest could request key frames of a forbidden camera](bug-guest-requests-forbidden-keyframes.md) | Fixed |
-| [A link that heals withdraws a relayed track](bug-healed-link-withdraws-track.md) | Fixed |
-| [Hidden dashboard blames gateway](bug-hidden-dashboard-blames-gateway.md) | Fixed |
-| [A holdover extrapolated a false skew](bug-holdover-from-two-readings.md) | Fixed |
-| [Idle reports displace the messages of other tracks](bug-idle-reports-displace-track-messages.md) | Fixed |
-| [A change of gateway.index forgot the revocations](bug-index-change-forgets-revocations.md) | Fixed |
-| [An inherited holdover lasted 30 s](bug-inherited-holdover-expires-early.md) | Fixed |
-| [An inherited holdover still lasted 30 s](bug-inherited-holdover-still-expires-early.md) | Fixed |
-| [An empty list in a bundle erased the revocations](bug-install-bundle-damaged-list-erases-revocations.md) | Fixed |
-| [A dangling symbolic link aborted the installer](bug-install-bundle-fails-on-dangling-link.md) | Fixed |
-| [The installer checked files that it did not install](bug-install-bundle-ignores-checked-files.md) | Fixed |
-| [The installer never synchronized its files](bug-install-bundle-never-syncs.md) | Fixed |
-| [The installer reported a reload that the gateway refused](bug-install-bundle-reports-refused-reload.md) | Fixed |
-| [A bundle restored a withdrawn token](bug-install-bundle-restores-withdrawn-token.md) | Fixed |
-| [An older bundle reverted the stored list](bug-install-older-bundle-reverts-stored-list.md) | Fixed |
-| [The installer keeps another site's token](bug-installer-keeps-other-sites-token.md) | Fixed |
-| [An inter-coded layer stays on a lossy relay beside an idle one](bug-inter-coded-layer-stays-on-lossy-relay.md) | Fixed |
-| [An interrupted bundle command could not be repeated](bug-interrupted-bundle-cannot-be-repeated.md) | Fixed |
-| [A repeated installation keeps a withdrawn token](bug-interrupted-install-keeps-withdrawn-token.md) | Fixed |
-| [Other sites follow the rival with fewer clients](bug-isolated-standby-takes-site-with-fewer-clients.md) | Fixed |
-| [Keyframe requests exceed limit](bug-keyframe-requests-exceed-limit.md) | Fixed |
-| [A gateway that missed a confirmed `off` sent](bug-known-leak-from-cut-off-gateway.md) | Fixed |
-| [The top rank never enters beside another site](bug-known-stream-locked-out-by-coarse-reference.md) | Fixed |
-| [An outdated key-frame size keeps a layer refused](bug-large-keyframe-locks-out-upper-layer.md) | Fixed |
-| [A track with large, rare messages delivers nothing](bug-large-messages-exceed-gateway-burst.md) | Fixed |
-| [A late expiry made the ledger unreadable](bug-late-expiry-makes-ledger-unreadable.md) | Fixed |
-| [One late message hides a stalled track from `record`](bug-late-message-hides-stalled-track.md) | Fixed |
-| [A late change of the ranking fails a complete take](bug-late-ranking-fails-complete-recording.md) | Fixed |
-| [A viewer of whole frames waits for a key frame that never comes](bug-layer-key-frames-stay-out-of-phase.md) | Fixed |
-| [Layer limit ignored during view change](bug-layer-limit-ignored-during-view-change.md) | Fixed |
-| [The main layer returns seconds after a layer limit ends](bug-lifted-layer-limit-leaves-preview.md) | Fixed |
-| [Link local viewer gets no answer](bug-link-local-viewer-gets-no-answer.md) | Fixed |
-| [`audio send --live` lost the first samples after a pause of its source](bug-live-audio-lost-after-source-gap.md) | Fixed |
-| [`camera --live` loses two thirds of the frames that arrive in bursts of three](bug-live-bursts-lose-frames.md) | Fixed |
-| [`--live` dropped most frames of a fast input](bug-live-fast-input-skips-frames.md) | Fixed |
-| [A machine's pause still breaks synchronization on short links](bug-machine-pause-breaks-sync-on-short-links.md) | Fixed |
-| [Instants were out of sync just after a machine's pause](bug-machine-pause-breaks-sync.md) | Fixed |
-| [A pause above the one-way delay put verified instants out of sync](bug-machine-pause-on-short-links.md) | Fixed |
-| [Many dial out sites](bug-many-dial-out-sites.md) | Fixed |
-| [A camera without key frames is blamed on the viewer's network](bug-missing-keyframes-blamed-on-viewer.md) | Fixed |
-| [Mistyped stage called disconnected](bug-mistyped-stage-called-disconnected.md) | Fixed |
-| [A moving dancer hides a gap from `record --position`](bug-moving-dancer-hides-recording-gap.md) | Fixed |
-| [NAT rebinding strands standby](bug-nat-rebinding-strands-standby.md) | Fixed |
-| [Camera and viewer never recover from slow LAN, WAN never recovers from shaper](bug-never-recovers-from-shaper.md) | Fixed |
-| [A new client can hang in a child that was forked during the parent's handshake](bug-new-client-hangs-in-forked-child.md) | Fixed |
-| [A new state directory was not synchronized](bug-new-state-directory-is-not-synced.md) | Fixed |
-| [No exposure selected after rate drop](bug-no-exposure-selected-after-rate-drop.md) | Fixed |
-| [No notice for stage at picture edge](bug-no-notice-for-stage-at-picture-edge.md) | Fixed |
-| [No problem while sites are down](bug-no-problem-while-sites-are-down.md) | Fixed |
-| [Revoking a gateway did not mention an explicit token](bug-no-warning-for-explicit-token.md) | Fixed |
-| [Non polling viewer starves others](bug-non-polling-viewer-starves-others.md) | Fixed |
-| [Hidden pictures left after `air on`](bug-off-air-frames-delivered-after-air-on.md) | Fixed |
-| [Old source address after route change](bug-old-source-address-after-route-change.md) | Fixed |
-| [Omitted layer blanks older site](bug-omitted-layer-blanks-older-site.md) | Fixed |
-| [One tick of large frames breaks a chain](bug-one-large-tick-breaks-chain.md) | Fixed |
-| [A change of one link widened a site's reference](bug-one-young-session-is-a-majority.md) | Fixed |
-| [A setting in openssl.cnf aborted gateways and applications](bug-openssl-policy-aborts-process.md) | Fixed |
-| [Outdated refusal causes](bug-outdated-refusal-causes.md) | Fixed |
-| [The air state was shown wrongly](bug-outside-subscriber-not-told-off-air.md) | Fixed |
-| [Outside subscribers fill uplink](bug-outside-subscribers-fill-uplink.md) | Fixed |
-| [An outside viewer's line is blamed for the studio's full uplink](bug-outside-viewer-blamed-for-full-uplink.md) | Fixed |
-| [Outside viewer loses layer 0 share](bug-outside-viewer-loses-layer-0-share.md) | Fixed |
-| [Outside viewers cost other site frames](bug-outside-viewers-cost-other-site-frames.md) | Fixed |
-| [Own host name announced as loopback](bug-own-host-name-announced-as-loopback.md) | Fixed |
-| [Own track starved by relayed track](bug-own-track-starved-by-relayed-track.md) | Fixed |
-| [A half-used uplink is called full on a long path](bug-own-transfer-counted-as-queue.md) | Fixed |
-| [The packaged manual had broken links](bug-packaged-manual-has-broken-links.md) | Fixed |
-| [Bugs of the pages that have no test yet](bug-page-statements-without-tests.md) | Fixed |
-| [A cut between two active gateways is not repaired beside a third site](bug-pair-cut-beside-a-third-site.md) | Fixed |
-| [A pause beside a longer route leaves verified instants out of sync](bug-pause-with-longer-route-breaks-sync.md) | Fixed |
-| [A paused machine gave verified instants of 120 ms](bug-paused-gateway-clock-breaks-sync.md) | Fixed |
-| [Both gateways of a site pause, and lose messages that are still timely](bug-paused-gateways-lose-track-messages.md) | Fixed |
-| [Payload error outlasts its camera](bug-payload-error-outlasts-its-camera.md) | Fixed |
-| [Peers could abort a gateway or exhaust it](bug-peer-messages-without-bounds.md) | Fixed |
-| [A peer's restart ends a gateway that dialed it from a fallback socket](bug-peer-restart-crashes-fallback-dialer.md) | Fixed |
-| [`plan` counts streams that a guest may not receive](bug-plan-counts-forbidden-streams.md) | Fixed |
-| [`plan` counts the ticks between a slower camera's captures as lost](bug-plan-counts-slower-camera-as-loss.md) | Fixed |
-| [plan left out a standby's own studio](bug-plan-from-standby-omits-own-site.md) | Fixed |
-| [Plan ignores advised rates](bug-plan-ignores-advised-rates.md) | Fixed |
-| [Plan ignores layer limits](bug-plan-ignores-layer-limits.md) | Fixed |
-| [Plan ignores outside viewers](bug-plan-ignores-outside-viewers.md) | Fixed |
-| [`plan` ignores a slower camera's frame size](bug-plan-ignores-slower-camera.md) | Fixed |
-| [Plan ignores sync scope](bug-plan-ignores-sync-scope.md) | Fixed |
-| [`plan` simulates a rate that the operator has lowered](bug-plan-keeps-lowered-camera-rate.md) | Fixed |
-| [`plan` says that a slower camera follows its advice, and overstates its rate](bug-plan-overstates-slower-camera-rate.md) | Fixed |
-| [`plan` refuses a space with a camera index above 255](bug-plan-refuses-high-camera-index.md) | Fixed |
-| [Point cloud receiver flickers](bug-point-cloud-receiver-flickers.md) | Fixed |
-| [Point cloud receiver forgets refusal](bug-point-cloud-receiver-forgets-refusal.md) | Fixed |
-| [Point cloud receiver keeps an unranked refusal](bug-point-cloud-receiver-keeps-unranked-refusal.md) | Fixed |
-| [The end of a preview ended the camera](bug-preview-end-drops-main-frames.md) | Fixed |
-| [The preview of a faster camera excludes another camera of its rig](bug-preview-of-faster-camera-refuses-rig-partner.md) | Fixed |
-| [A preview that lacked its first frame was paired with the wrong captures](bug-preview-paired-with-wrong-capture.md) | Fixed |
-| [A preview never paired with a main input that had sound](bug-preview-unpaired-when-main-has-audio.md) | Fixed |
-| [Outside viewers counted as inside](bug-public-ipv4-viewer-counts-as-inside.md) | Fixed |
-| [The Python package cannot be imported with the library of 0.3.0](bug-python-import-fails-with-older-library.md) | Fixed |
-| [The recommended key-frame size does not arrive](bug-recommended-keyframe-size-does-not-fit.md) | Fixed |
-| [An offline camera outside the view fails a complete recording by pose](bug-record-by-pose-blames-offline-camera-out-of-view.md) | Fixed |
-| [A late studio outside the view fails a complete recording by pose](bug-record-by-pose-blames-studio-out-of-view.md) | Fixed |
-| [A recording by pose exits with 0 after a camera dies](bug-record-by-pose-misses-dead-camera.md) | Fixed |
-| [A recording by pose exits with 0 if a studio starts late](bug-record-by-pose-misses-late-studio.md) | Fixed |
-| [Recordings with long gaps exited with 0](bug-record-gap-after-stall.md) | Fixed |
-| [A recording that lost its music exited with 0](bug-record-gap-in-track.md) | Fixed |
-| [`record` calls a take complete that lost its last cues in an outage](bug-record-misses-cues-in-short-outage.md) | Fixed |
-| [`record` exits with 0 without a new track's first cue](bug-record-misses-first-cue-of-new-track.md) | Fixed |
-| [A take that lost half of its cues was reported as complete](bug-record-misses-lost-cues.md) | Fixed |
-| [A hangup ended a recording under nohup](bug-record-stops-under-nohup.md) | Fixed |
-| [Output files were not synced, and deferred write errors were ignored](bug-recording-directory-is-not-synced.md) | Fixed |
-| [Recovered camera reported failing](bug-recovered-camera-reported-failing.md) | Fixed |
-| [A connected site is alerted as disconnected](bug-recovered-site-raises-critical-alert.md) | Fixed |
-| [Reference of 16 ms refuses sites](bug-reference-of-16-ms-refuses-sites.md) | Fixed |
-| [A refused track takes a running track's share after an outage](bug-refused-track-displaces-running-track.md) | Fixed |
-| [A track that a fallen uplink does not hold is listed as available](bug-refused-track-listed-available.md) | Fixed |
-| [A rejected track message read as a loss](bug-rejected-track-message-reads-as-loss.md) | Fixed |
-| [Relay path blocked by route hysteresis](bug-relay-path-blocked-by-route-hysteresis.md) | Fixed |
-| [Relay unused behind full uplink](bug-relay-unused-behind-full-uplink.md) | Fixed |
-| [Relay unused for inter coded layers](bug-relay-unused-for-inter-coded-layers.md) | Fixed |
-| [A relayed catalog that preceded its route was dropped](bug-relayed-catalog-before-its-route.md) | Fixed |
-| [A relayed site with coarse references loses frames to late repairs](bug-relayed-site-repairs-too-late.md) | Fixed |
-| [Relayed site without readings](bug-relayed-site-without-readings.md) | Fixed |
-| [An unverified capture time exceeds its stated error](bug-relayed-track-exceeds-stated-time-error.md) | Fixed |
-| [Reload accepts invalid browser credential](bug-reload-accepts-invalid-browser-credential.md) | Fixed |
-| [Removed camera stays offline](bug-removed-camera-stays-offline.md) | Fixed |
-| [A rename ignores an unreadable air file](bug-rename-ignores-unreadable-air-file.md) | Fixed |
-| [A rename skips two kinds of air files](bug-rename-skips-air-files.md) | Fixed |
-| [Renewed gateway refuses guests](bug-renewed-gateway-refuses-guests.md) | Fixed |
-| [Repeating an interrupted installation restores a withdrawn token](bug-repeated-install-restores-withdrawn-token.md) | Fixed |
-| [A gateway stayed closed after its duplicate had stopped](bug-replaced-gateway-stays-closed-without-peer.md) | Fixed |
-| [Two replaced gateways reopened each other after a confirmed `air off`](bug-replaced-siblings-reopen-after-air-off.md) | Fixed |
-| [Replaced track blames gateway](bug-replaced-track-blames-gateway.md) | Fixed |
-| [`replay` freezes when several cameras start together within a take](bug-replay-freezes-when-cameras-start-together.md) | Fixed |
-| [`replay` skips frames while it has no session, and exits with 0](bug-replay-ignores-lost-session.md) | Fixed |
-| [Replay loses a stream that starts late](bug-replay-loses-late-stream.md) | Fixed |
-| [A replay delivered only previews](bug-replay-loses-main-layer.md) | Fixed |
-| [Replay loses a stream after a stall](bug-replay-loses-stream-after-stall.md) | Fixed |
-| [A replay moves a triggered camera off the ticks](bug-replay-moves-triggered-camera-off-ticks.md) | Fixed |
-| [A replay of cameras with two rates lost a main layer](bug-replay-of-mixed-rates-loses-main-layer.md) | Fixed |
-| [Replay of older recording runs slow](bug-replay-of-older-recording-runs-slow.md) | Fixed |
-| [A take of a slightly slower camera replays too fast](bug-replay-of-slower-camera-runs-fast.md) | Fixed |
-| [Replayed pictures lagged the music, and a stall aborted the replay](bug-replay-video-lags-audio.md) | Fixed |
-| [Report charges wrong event](bug-report-charges-wrong-event.md) | Fixed |
-| [A restart ends a replaced gateway's isolation](bug-restart-ends-isolation.md) | Fixed |
-| [A restart forgets a dead camera](bug-restart-forgets-dead-camera.md) | Fixed |
-| [A restart forgets a dead site that only dials out](bug-restart-forgets-dead-dial-out-site.md) | Fixed |
-| [Resting pose is extrapolated](bug-resting-pose-is-extrapolated.md) | Fixed |
-| [Restore in place hides renewed credential](bug-restore-in-place-hides-renewed-credential.md) | Fixed |
-| [A restore revoked a renewed member](bug-restore-revokes-renewed-member.md) | Fixed |
-| [The restore steps failed after a change of authority](bug-restore-steps-copy-foreign-list.md) | Fixed |
-| [The restore steps return a withdrawn token, and omit a revocation](bug-restore-steps-undo-withdrawals.md) | Fixed |
-| [A restored backup restored a withdrawn token](bug-restored-backup-restores-withdrawn-token.md) | Fixed |
-| [A restored backup undid a revocation](bug-restored-backup-undoes-revocation.md) | Fixed |
-| [A restored space issues a credential that is already revoked](bug-restored-space-issues-revoked-credential.md) | Fixed |
-| [Resumed gateway loses track messages](bug-resumed-gateway-loses-track-messages.md) | Fixed |
-| [Returning layer loses first frame](bug-returning-layer-loses-first-frame.md) | Fixed |
-| [A list was not stored after a briefly full disk](bug-revocation-list-not-stored-after-full-disk.md) | Fixed |
-| [Storing a list stalled frames](bug-revocation-write-stalls-gateway.md) | Fixed |
-| [Revoked gateway hides listed site](bug-revoked-gateway-hides-listed-site.md) | Fixed |
-| [Revoked siblings end their refusals](bug-revoked-siblings-end-their-refusals.md) | Fixed |
-| [A revoked site kept its token](bug-revoked-site-keeps-token.md) | Fixed |
-| [A starting gateway stopped waiting too early](bug-revoked-site-served-by-starting-gateway.md) | Fixed |
-| [The RGB-D encoder dropped the largest depths](bug-rgbd-encoder-drops-largest-depths.md) | Fixed |
-| [Rgbd encoder misses target size](bug-rgbd-encoder-misses-target-size.md) | Fixed |
-| [A cut JPEG decoded to wrong colours](bug-rgbd-malformed-color-is-accepted.md) | Fixed |
-| [The exposures for a rig partner overfill an uplink](bug-rig-partner-exposures-overfill-uplink.md) | Fixed |
-| [Release 0.2.0 could not open a ledger that had a guest](bug-rollback-cannot-revoke-after-guest.md) | Fixed |
-| [Rolling back a rename to 0.3.0 ends `air off`](bug-rollback-of-rename-ends-air-off.md) | Fixed |
-| [A restart made the error of a healed route permanent](bug-rolling-restart-forgets-healed-route.md) | Fixed |
-| [A rolling restart withholds a live camera](bug-rolling-restart-withholds-live-camera.md) | Fixed |
-| [A rolling upgrade blanks outside viewers](bug-rolling-upgrade-blanks-outside-viewers.md) | Fixed |
-| [Opposite changes of one link's directions were taken for a pause](bug-route-change-taken-for-pause.md) | Fixed |
-| [Routed layers not shed after uplink drop](bug-routed-layers-not-shed-after-uplink-drop.md) | Fixed |
-| [A running track is refused after a lone gateway's restart](bug-running-track-refused-after-restart.md) | Fixed |
-| [Second address unused for 10 s](bug-second-address-unused-for-10-s.md) | Fixed |
-| [Two gateways with one credential evict each other](bug-second-gateway-never-replaces-first.md) | Fixed |
-| [Revoking by name misses a newer generation](bug-second-restore-hides-renewed-credential.md) | Fixed |
-| [`systemctl reload` cannot withdraw a token beside a revoked browser credential](bug-service-reload-keeps-withdrawn-token.md) | Fixed |
-| [The service's reload kills a gateway that has just started](bug-service-reload-kills-starting-gateway.md) | Fixed |
-| [Shared last hop never refused](bug-shared-last-hop-never-refused.md) | Fixed |
-| [Short downlink queue breaks top rank](bug-short-downlink-queue-breaks-top-rank.md) | Fixed |
-| [A short dip of an uplink blanks the viewer for seconds after it has ended](bug-short-uplink-dip-blanks-viewer.md) | Fixed |
-| [A track's stated time error is too small after an asymmetric route gets shorter](bug-shorter-route-exceeds-stated-time-error.md) | Fixed |
-| [A silent camera stays refused for bandwidth](bug-silent-camera-stays-refused-for-bandwidth.md) | Fixed |
-| [`viewcastsink` keeps a pipeline from starting if another sink shares its encoder](bug-sink-blocks-preroll-of-other-sink.md) | Fixed |
-| [`viewcastsink` exceeds the advised rate with VP9](bug-sink-exceeds-advice-with-vp9.md) | Fixed |
-| [`viewcastsink` exits after its process was stopped](bug-sink-exits-after-suspension.md) | Fixed |
-| [Sink fails on scene change](bug-sink-fails-on-scene-change.md) | Fixed |
-| [Sink ignores stalled source](bug-sink-ignores-stalled-source.md) | Fixed |
-| [Sink publishes stale frames after pause](bug-sink-publishes-stale-frames-after-pause.md) | Fixed |
-| [A viewer's `site_down` names no site](bug-site-down-names-no-site.md) | Fixed |
-| [Other sites follow an active gateway that no longer receives their packets](bug-site-follows-rival-that-cannot-receive.md) | Fixed |
-| [A studio that is revoked during a gateway's restart keeps its alarm](bug-site-revoked-at-hub-restart-stays.md) | Fixed |
-| [Sync scope `site` loses frames beside a camera of 10 fps](bug-site-scope-loses-frames-of-10-fps-camera.md) | Fixed |
-| [Sync scope `site` loses frames if every ranked camera is slower than the space](bug-site-scope-loses-frames-without-faster-camera.md) | Fixed |
-| [Sync scope `site` refuses a site's second slower camera](bug-site-scope-refuses-second-slower-camera.md) | Fixed |
-| [A site had "no report" beside its listed viewers](bug-site-without-report-has-viewers.md) | Fixed |
-| [`camera_skipping` understates its cost](bug-skipping-camera-cost-is-understated.md) | Fixed |
-| [A slow browser that requires all layers gets no frame](bug-slow-browser-gets-no-whole-frame.md) | Fixed |
-| [Slow browser link collapses top stream](bug-slow-browser-link-collapses-top-stream.md) | Fixed |
-| [A slow last hop is never measured](bug-slow-last-hop-is-never-measured.md) | Fixed |
-| [`viewer` ignores new rankings while its output's reader is slow](bug-slow-reader-blocks-ranking-change.md) | Fixed |
-| [A route that exceeds the deadline displaces a working backup route](bug-slow-route-displaces-backup-route.md) | Fixed |
-| [A space below 1 frame a second answers a ranking late](bug-slow-space-answers-late.md) | Fixed |
-| [A slower top rank makes the other streams flicker in `PointCloudReceiver`](bug-slow-top-rank-makes-point-clouds-flicker.md) | Fixed |
-| [Slow top rank starves faster stream](bug-slow-top-rank-starves-faster-stream.md) | Fixed |
-| [Slower backup route repairs no track loss](bug-slower-backup-route-repairs-no-track-loss.md) | Fixed |
-| [A lower rank that cannot enter drops whole ticks](bug-slower-camera-breaks-fast-stream.md) | Fixed |
-| [Slower camera called unreachable](bug-slower-camera-called-unreachable.md) | Fixed |
-| [A healthy slower camera is reported as a viewer's frame loss](bug-slower-camera-reported-as-frame-loss.md) | Fixed |
-| [A slower camera that trails by over 170 ms is never delivered](bug-slower-delayed-camera-never-delivered.md) | Fixed |
-| [A small track that fits stays refused on a fallen uplink](bug-small-track-stays-refused.md) | Fixed |
-| [Source delivers stale frame after pause](bug-source-delivers-stale-frame-after-pause.md) | Fixed |
-| [Source labels every codec h264](bug-source-labels-every-codec-h264.md) | Fixed |
-| [Source routing over lossy link](bug-source-routing-over-lossy-link.md) | Fixed |
-| [Source stays on preview](bug-source-stays-on-preview.md) | Fixed |
-| [A C# span could outlive its memory](bug-span-outlives-finalized-handle.md) | Fixed |
-| [Sparse upper layer breaks stream](bug-sparse-upper-layer-breaks-stream.md) | Fixed |
-| [A gateway that resumes before its sibling loses timely track messages](bug-staggered-resume-loses-track-messages.md) | Fixed |
-| [Stale dancers after gateway restart](bug-stale-dancers-after-gateway-restart.md) | Fixed |
-| [Stale nat entry blocks reconnection](bug-stale-nat-entry-blocks-reconnection.md) | Fixed |
-| [Stalled track evicts newer track](bug-stalled-track-evicts-newer-track.md) | Fixed |
-| [After an outage, a standby without cameras takes over and stays active](bug-standby-without-cameras-wins-after-outage.md) | Fixed |
-| [A standby that reaches no other site raises no alert](bug-standby-without-internet-raises-no-alert.md) | Fixed |
-| [A standby without viewers replaces an isolated gateway late](bug-standby-without-viewers-takes-over-late.md) | Fixed |
-| [A starting site is called down](bug-starting-site-called-down.md) | Fixed |
-| [A starting site is chosen as a relay, and drops the frames](bug-starting-site-drops-relayed-frames.md) | Fixed |
-| [The status hides a camera that a viewer refuses as slow](bug-status-hides-camera-refused-as-slow.md) | Fixed |
-| [The status did not show that outside viewers are refused](bug-status-hides-isolation.md) | Fixed |
-| [A steady camera gets the warning `camera_skipping`](bug-steady-slower-pipe-called-skipping.md) | Fixed |
-| [A step of 15 ms under a bound of 12 ms was believed](bug-step-within-twice-the-bound.md) | Fixed |
-| [A revoked sibling that was stopped ends a gateway's refusal](bug-stopped-revoked-sibling-ends-refusal.md) | Fixed |
-| [Stopped studio vanishes from ranking](bug-stopped-studio-vanishes-from-ranking.md) | Fixed |
-| [A stopping isolated gateway takes the cameras back](bug-stopping-isolated-gateway-takes-cameras.md) | Fixed |
-| [Stopping the unused rival takes its site out of the space](bug-stopping-rival-withdraws-site.md) | Fixed |
-| [Stored credential removes renewed site](bug-stored-credential-removes-renewed-site.md) | Fixed |
-| [Stream between slower ranks called unreachable](bug-stream-between-slower-ranks-called-unreachable.md) | Fixed |
-| [Stream count parameter silently changed](bug-stream-count-parameter-silently-changed.md) | Fixed |
-| [Stream name changes case](bug-stream-name-changes-case.md) | Fixed |
-| [A takeover loses messages of fast tracks](bug-takeover-burst-overflows-event-queue.md) | Fixed |
-| [A takeover drops the frames that are in a camera's pipeline](bug-takeover-drops-delayed-camera.md) | Fixed |
-| [A takeover stops a dead camera's outage counter](bug-takeover-stops-camera-outage-counter.md) | Fixed |
-| [A takeover gives a running track's share to a refused one](bug-takeover-swaps-admitted-tracks.md) | Fixed |
-| [Two of three gateways raise the term without end](bug-three-gateways-one-cut-pair.md) | Fixed |
-| [Three hop path unused for upper layer](bug-three-hop-path-unused-for-upper-layer.md) | Fixed |
-| [A TLS key open to all users was accepted](bug-tls-key-open-to-all-users-accepted.md) | Fixed |
-| [A healthy top rank of 12 fps is called unreachable](bug-top-rank-of-12-fps-called-unreachable.md) | Fixed |
-| [Track declared rates not enforced](bug-track-declared-rates-not-enforced.md) | Fixed |
-| [Track messages were delivered twice](bug-track-duplicates-after-resubscription.md) | Fixed |
-| [Track has no backup route](bug-track-has-no-backup-route.md) | Fixed |
-| [Iterating over a Python `TrackClient` raised when it was closed](bug-track-iteration-raises-after-close.md) | Fixed |
-| [A track that is late upstream stays `available` and delivers nothing](bug-track-late-at-relay-stays-available.md) | Fixed |
-| [Track loss in crash after stalls](bug-track-loss-in-crash-after-stalls.md) | Fixed |
-| [Track loss when faster route returns](bug-track-loss-when-faster-route-returns.md) | Fixed |
-| [Track loss when only indirect backup remains](bug-track-loss-when-only-indirect-backup-remains.md) | Fixed |
-| [A track message had the format of another publisher](bug-track-message-with-wrong-format.md) | Fixed |
-| [Track messages dropped after publisher stall](bug-track-messages-dropped-after-publisher-stall.md) | Fixed |
-| [Track messages lost in short outage](bug-track-messages-lost-in-short-outage.md) | Fixed |
-| [Track publish from two threads](bug-track-publish-from-two-threads.md) | Fixed |
-| [Tracks overfill thin downlink](bug-tracks-overfill-thin-downlink.md) | Fixed |
-| [Tracks stay `available` after the subscriber's only gateway has died](bug-tracks-stay-available-without-gateway.md) | Fixed |
-| [A camera that trails by over 256 frames ruins every stream](bug-trailing-top-rank-overflows-buffer.md) | Fixed |
-| [A recording that a full disk cut is called corrupt](bug-truncated-recording-called-corrupt.md) | Fixed |
-| [Two pauses of a machine, or one without clients, gave false verified instants](bug-two-machine-pauses-break-sync.md) | Fixed |
-| [Shedding an overload had no work budget](bug-unbounded-planner-step.md) | Fixed |
-| [A wrong clock step was adopted, and a leap second was not](bug-unconfirmed-clock-step-is-adopted.md) | Fixed |
-| [A camera with uneven intervals is reported as a viewer's frame loss](bug-uneven-camera-reported-as-frame-loss.md) | Fixed |
-| [Unplugged viewers block gateway socket](bug-unplugged-viewers-block-gateway-socket.md) | Fixed |
-| [A very low uplink limit is exceeded](bug-uplink-limit-below-floor-is-exceeded.md) | Fixed |
-| [Uplink limit diagnosed as slow line](bug-uplink-limit-diagnosed-as-slow-line.md) | Fixed |
-| [Viewer alternates between cameras](bug-viewer-alternates-between-cameras.md) | Fixed |
-| [A studio's viewer counts as outside after an outage](bug-viewer-counts-as-outside-after-outage.md) | Fixed |
-| [`viewcast viewer` was reported to freeze after a slow top camera died](bug-viewer-freezes-after-slow-camera-dies.md) | Fixed |
-| [Viewer never switches stream](bug-viewer-never-switches-stream.md) | Fixed |
-| [Any viewer could declare itself inside](bug-viewer-states-its-own-origin.md) | Fixed |
-| [Wait returns early on signal](bug-wait-returns-early-on-signal.md) | Fixed |
-| [Watchers omit second active gateway](bug-watchers-omit-second-active-gateway.md) | Fixed |
-| [The coverage ranker preferred the headset wearer's own body](bug-wearer-outranks-partner.md) | Fixed |
-| [Two windows with one version after a partition](bug-window-versions-tie-after-partition.md) | Fixed |
-| [On Windows, a wait with a timeout of 0 misses a poll that is due](bug-windows-wait-misses-due-poll.md) | Fixed |
-| [A zeroed first block hides a whole recording](bug-zeroed-first-sector-hides-recording.md) | Fixed |
-| [A zeroed sector loses a chunk without an error](bug-zeroed-sector-hides-lost-chunk.md) | Fixed |

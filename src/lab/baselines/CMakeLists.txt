@@ -1,0 +1,1 @@
+viewcast_add_module(baselines DEPENDS viewcast_base viewcast_forest viewcast_wire)

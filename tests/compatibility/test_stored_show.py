@@ -1,0 +1,99 @@
+"""What release 0.5.0 stored opens whole. Never edit the directory 0.5.0; its keys protect nothing.
+
+That release wrote the space, the bundles, the tickets, the room, the gateway's state, the take and the listings. The
+site went off the air during the take. The second ticket and the viewer nyc/critic are revoked.
+"""
+
+import shutil
+import socket
+import tempfile
+import unittest
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+from support import EXECUTABLE, run_program
+
+import viewcast
+from viewcast import rgbd
+from viewcast_tools.local_site import TIMEOUT_S, LoggedProcess, wait_until
+
+GATEWAY_FILE = "bundles/gateways/nyc-gateway-0/gateway.toml"
+EDGE_FILE = "bundles/edges/eu-edge-0/edge.toml"
+
+
+def read_response(url: str, token: str) -> str:
+    request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"})
+    try:
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=TIMEOUT_S) as response:
+            return response.read().decode()
+    except urllib.error.HTTPError as error:
+        with error:
+            return error.read().decode()
+
+
+class StoredShowTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.directory = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="viewcast-compatibility-")))
+        shutil.copytree(Path(__file__).parent / "0.5.0", self.directory, dirs_exist_ok=True)
+        run_program("chmod", "-R", "go=", self.directory)
+
+    def run_command(self, arguments: str) -> str:
+        return run_program(EXECUTABLE, *arguments.split(), cwd=self.directory).stdout
+
+    def start_command(self, name: str, path: str) -> LoggedProcess:
+        process = LoggedProcess([EXECUTABLE, name, path], self.directory / f"{name}.log", cwd=self.directory)
+        self.addCleanup(process.stop_process)
+        return process
+
+    def start_gateway(self) -> tuple[str, str]:
+        """Moves the bundles to free ports and to the stored state directory. Returns the gateway's address and URL."""
+        replacements = {"/var/lib/viewcast": f"{self.directory}/state", "deadline_ms = 300": "deadline_ms = 5000"}
+        kinds = {7400: socket.SOCK_DGRAM, 7401: socket.SOCK_DGRAM, 7480: socket.SOCK_STREAM, 7481: socket.SOCK_STREAM}
+        reservations = {port: socket.socket(type=kind) for port, kind in kinds.items()}
+        for port, reservation in reservations.items():
+            reservation.bind(("127.0.0.1", 0))
+            replacements[f"127.0.0.1:{port}"] = f"127.0.0.1:{reservation.getsockname()[1]}"
+        for name in (GATEWAY_FILE, EDGE_FILE, "bundles/clients/nyc/camera-0/options"):
+            text = (self.directory / name).read_text()
+            for old, new in replacements.items():
+                text = text.replace(old, new)
+            (self.directory / name).write_text(text)
+        for reservation in reservations.values():
+            reservation.close()
+        url = self.start_command("gateway", GATEWAY_FILE).wait_for_log(r"serves (\S+)\n")[1]
+        return replacements["127.0.0.1:7400"], url
+
+    def test_the_space_keeps_its_credentials_and_bundles_its_file_again(self) -> None:
+        self.run_command("bundle space.toml")
+        self.assertEqual(
+            self.run_command("credential list space"), (self.directory / "credential_list.txt").read_text()
+        )
+
+    def test_the_parts_merge_with_the_same_gaps(self) -> None:
+        (self.directory / "take.mcap").unlink()
+        report = self.run_command("take merge parts --output take.mcap")
+        self.assertEqual(report, (self.directory / "merge_report.txt").read_text())
+        self.assertNotIn(
+            "withheld", self.run_command("take merge parts off_air_parts --with-off-air --output all.mcap")
+        )
+
+    def test_the_site_stays_off_the_air_and_its_rig_removes_the_learned_room(self) -> None:
+        address, url = self.start_gateway()
+        self.assertEqual(self.run_command(f"air show {url}"), "the site is off the air\n")
+        capture = self.start_command("capture", "rig.toml")
+        credential = self.directory / "bundles/clients/nyc/viewer-recorder/credential.pem"
+        viewer = self.enterContext(viewcast.Viewer([address], credential))
+        viewer.set_ranking(["nyc/0"])
+        frames = wait_until(lambda: getattr(viewer.poll_event(), "frames", None), capture.read_log)
+        # The dancer covers 23 by 35 of the 64 by 48 pixels.
+        self.assertEqual(len(bytes(rgbd.Decoder().decode_frame(frames[0]).colors)), 3 * 23 * 35)
+
+    def test_the_edge_admits_only_the_ticket_that_is_not_revoked(self) -> None:
+        self.start_gateway()
+        edge = self.start_command("edge", EDGE_FILE)
+        url = edge.wait_for_log(r"serves (\S+) ")[1] + "/api/viewer"
+        lines = (self.directory / "tickets.txt").read_text().splitlines()
+        valid_ticket, revoked_ticket = (line.split("#token=")[1] for line in lines)
+        wait_until(lambda: "expects a WebSocket" in read_response(url, valid_ticket), edge.read_log)
+        self.assertEqual(read_response(url, revoked_ticket), "the ticket is revoked\n")

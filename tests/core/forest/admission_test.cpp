@@ -1,0 +1,52 @@
+#include "core/forest/admission.h"
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+#include "core/forest/resource.h"
+
+namespace viewcast {
+namespace {
+
+Claim make_claim(Budget* budget, float density, double mbps) {
+  return {.density = density, .rate = BitRate::from_mbps(mbps), .budgets = {budget, nullptr}};
+}
+
+Claim make_optional_claim(Budget* budget, float density, double mbps) {
+  Claim claim = make_claim(budget, density, mbps);
+  claim.is_optional = true;
+  return claim;
+}
+
+TEST(AdmissionTest, OptionalClaimsLeaveAQuarterOfTheCapacityToOthers) {
+  Budget budget = make_budget(BitRate::from_mbps(100));
+  std::vector claims{make_claim(&budget, 4, 60), make_optional_claim(&budget, 3, 10),
+                     make_optional_claim(&budget, 2, 10), make_claim(&budget, 1, 25)};
+  admit_claims(claims);
+  EXPECT_EQ(claims[1].full_budget, nullptr);
+  EXPECT_EQ(claims[2].full_budget, &budget);
+  EXPECT_EQ(claims[3].full_budget, nullptr);
+}
+
+TEST(AdmissionTest, AnAdmittedOptionalClaimStaysWhileItFits) {
+  Budget budget = make_budget(BitRate::from_mbps(100));
+  std::vector claims{make_claim(&budget, 2, 80), make_optional_claim(&budget, 1, 10)};
+  claims[1].was_admitted = true;
+  admit_claims(claims);
+  EXPECT_EQ(claims[1].full_budget, nullptr);
+}
+
+TEST(AdmissionTest, ARefusedOptionalClaimSetsNoPrice) {
+  Resource resource;
+  Budget* budget = resource.reset_budget(BitRate::from_mbps(100));
+  std::vector claims{make_claim(budget, 2, 80), make_optional_claim(budget, 1, 10)};
+  admit_claims(claims);
+  ASSERT_EQ(claims[1].full_budget, budget);
+  for (const Claim& claim : claims) resource.record_claim(claim);
+  resource.finish_round(TimePoint(1s));
+  EXPECT_EQ(resource.get_price(), 0);
+}
+
+}  // namespace
+}  // namespace viewcast

@@ -1,0 +1,56 @@
+#include "core/viewer/data_reliable_buffer.h"
+
+#include <gtest/gtest.h>
+
+#include "core/wire/data_log.h"
+
+namespace viewcast {
+namespace {
+
+// Message N is captured at N * kMessageInterval.
+constexpr Duration kMessageInterval = 5ms;
+constexpr uint64_t kFirstCoveredSequence = 200;
+
+DataPacket make_packet(uint64_t sequence) {
+  DataPacket packet;
+  packet.sequence = sequence;
+  packet.capture_time = TimePoint(kMessageInterval * static_cast<int64_t>(sequence));
+  return packet;
+}
+
+// The requests take request_delays, and the later ones the last of these. No hop accounts for that time.
+uint64_t find_first_released_sequence(const std::vector<Duration>& request_delays) {
+  DataLog log;
+  for (uint64_t sequence = 1; sequence < 2000; ++sequence) log.add_packet(make_packet(sequence));
+  DataReliableBuffer buffer({.messages_per_second = 200}, make_packet(kFirstCoveredSequence).capture_time);
+  const DataPacket first_packet = make_packet(kFirstCoveredSequence + 70);
+  buffer.receive_packet(first_packet.capture_time, first_packet, {});
+  TimePoint now = buffer.get_request_time();
+  for (size_t index = 0; index < 20 && buffer.get_release_time() == kNever; ++index) {
+    now = std::max(now, buffer.get_request_time());
+    std::vector<DataRepairRequest> requests = buffer.poll_requests(now, 300ms);
+    now += request_delays.at(std::min(index, request_delays.size() - 1));
+    for (DataRepairRequest& request : requests) {
+      for (const DataRepair& answer : log.answer_request(now, request)) {
+        if (answer.gap) buffer.receive_gap(now, *answer.gap);
+        if (answer.packet) buffer.receive_packet(now, *answer.packet, {});
+      }
+    }
+  }
+  return buffer.get_release_time() == kNever ? 0 : buffer.take_message(now).sequence;
+}
+
+TEST(DataReliableBufferTest, ADelayedRequestExcludesNoMessageOfTheSubscription) {
+  const uint64_t sequence = find_first_released_sequence({250ms, 1ms});
+  EXPECT_LE(sequence, kFirstCoveredSequence);
+  EXPECT_GE(sequence, kFirstCoveredSequence - 4);
+}
+
+TEST(DataReliableBufferTest, FindsTheStartIfEveryRequestIsDelayed) {
+  const uint64_t sequence = find_first_released_sequence({250ms});
+  EXPECT_LE(sequence, kFirstCoveredSequence);
+  EXPECT_GE(sequence, kFirstCoveredSequence - 50);
+}
+
+}  // namespace
+}  // namespace viewcast
