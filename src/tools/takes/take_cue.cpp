@@ -11,17 +11,7 @@
 namespace viewcast::takes {
 namespace {
 
-constexpr std::array kPhaseNames{"idle", "joining", "recording", "finishing", "finished", "failed"};
-constexpr size_t kMaxTextSize = 400;
-constexpr size_t kMaxSiteCount = 64;
 constexpr double kMaxAgeUs = 1e15;
-
-// Another site's text reaches a terminal.
-std::string make_printable(std::string text) {
-  text.resize(std::min(text.size(), kMaxTextSize));
-  std::ranges::replace_if(text, [](char character) { return character < ' ' || character > '~'; }, '?');
-  return text;
-}
 
 TakeCue read_cue(const JsonField& root) {
   TakeCue cue;
@@ -32,18 +22,6 @@ TakeCue read_cue(const JsonField& root) {
   if (const auto age_us = root.find_number("age_us", {.maximum = kMaxAgeUs}))
     cue.age = Duration(static_cast<int64_t>(*age_us));
   return cue;
-}
-
-PartStatus read_status(const JsonField& part) {
-  const auto* phase = std::ranges::find(kPhaseNames, part.get_member("phase").get_string());
-  if (phase == kPhaseNames.end()) part.get_member("phase").reject_value("a phase");
-  PartStatus status{.phase = static_cast<PartPhase>(phase - kPhaseNames.begin()),
-                    .take_name = make_printable(part.get_member("take").get_string()),
-                    .summary = make_printable(part.get_member("summary").get_string()),
-                    .problem = make_printable(part.get_member("problem").get_string())};
-  for (const JsonField& name : part.get_member("sites").get_elements(0, kMaxSiteCount))
-    status.site_names.push_back(make_printable(name.get_string()));
-  return status;
 }
 
 }  // namespace
@@ -68,25 +46,13 @@ std::string format_take_cue(const std::optional<std::string>& take_name) {
   return format_take_message({.cue = TakeCue{.take_name = take_name}});
 }
 
-const char* get_phase_name(PartPhase phase) {
-  return kPhaseNames.at(static_cast<size_t>(phase));
-}
-
 std::string format_take_message(const TakeMessage& message) {
   nlohmann::json root = nlohmann::json::object();
   if (const auto& cue = message.cue) {
     root["take"] = cue->take_name ? nlohmann::json(*cue->take_name) : nlohmann::json();
     if (cue->age) root["age_us"] = cue->age->count();
   }
-  if (const auto& status = message.status) {
-    std::vector<std::string> site_names = status->site_names;
-    site_names.resize(std::min(site_names.size(), kMaxSiteCount));
-    root["part"] = {{"phase", get_phase_name(status->phase)},
-                    {"take", status->take_name},
-                    {"summary", make_printable(status->summary)},
-                    {"problem", make_printable(status->problem)},
-                    {"sites", site_names}};
-  }
+  if (message.status) root["part"] = format_part_status(*message.status);
   return root.dump();
 }
 
@@ -97,7 +63,7 @@ TakeMessage parse_take_message(ByteSpan payload) {
     const JsonField root(value, "", document);
     TakeMessage message;
     if (value.contains("take")) message.cue = read_cue(root);
-    if (const auto part = root.find_member("part")) message.status = read_status(*part);
+    if (const auto part = root.find_member("part")) message.status = read_part_status(*part);
     return message;
   } catch (const InputError&) {
     return {};

@@ -8,10 +8,10 @@
 #include <array>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "core/base/bytes.h"
 #include "core/base/units.h"
+#include "tools/takes/part_status.h"
 
 namespace viewcast::takes {
 
@@ -32,29 +32,11 @@ struct TakeCue {
   std::optional<Duration> age;           // Of a cue that a recorder repeats, at the message's capture time.
 };
 
-enum class PartPhase : uint8_t {
-  kIdle,     // The recorder has had no take.
-  kJoining,  // A camera has not delivered a frame with all its layers yet, and kJoinTimeout has not passed.
-  kRecording,
-  kFinishing,  // The take has stopped, and the files are not synced yet.
-  kFinished,
-  kFailed,  // A file could not be written.
-};
-
-struct PartStatus {
-  PartPhase phase = PartPhase::kIdle;
-  std::string take_name;
-  std::string summary;                  // Such as "10 cameras and 2 tracks".
-  std::string problem;                  // Empty while nothing is missing.
-  std::vector<std::string> site_names;  // That have a camera or a track, and so need a recorder.
-};
-
 struct TakeMessage {
   std::optional<TakeCue> cue;
   std::optional<PartStatus> status;
 };
 
-const char* get_phase_name(PartPhase phase);
 // Shortens the texts and omits sites, so that the result fits a track's message.
 std::string format_take_message(const TakeMessage& message);
 // Both fields are empty for any other payload.

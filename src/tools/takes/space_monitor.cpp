@@ -1,0 +1,35 @@
+#include "tools/takes/space_monitor.h"
+
+#include <algorithm>
+
+#include "tools/recording/recorder.h"
+
+namespace viewcast::takes {
+
+SpaceMonitor::SpaceMonitor(const ConnectionOptions& viewer, TrackClient& subscriber)
+    : subscriber_(subscriber),
+      layout_options_{.connection = viewer},
+      layout_source_(layout_options_, read_process_clock()) {}
+
+SpaceState SpaceMonitor::read_space() {
+  SpaceState space{.unix_offset = Duration(recording::read_wall_clock_offset_us())};
+  if (const std::optional<SpaceClock> clock = subscriber_.get_space_clock())
+    space = {.unix_offset = Duration(clock->offset_us), .clock_error = Duration(clock->error_us)};
+  for (const viewcast_track_info& track : subscriber_.list_tracks().value_or(std::vector<viewcast_track_info>())) {
+    const std::string name = track.track;
+    if (std::ranges::none_of(kOmittedTrackPatterns,
+                             [&](const char* pattern) { return recording::matches_pattern(pattern, name); }))
+      space.site_names.emplace(name.substr(0, name.find('/')));
+  }
+  for (const std::string& name : subscriber_.list_unreachable_sites().value_or(std::vector<std::string>())) {
+    if (!name.empty()) space.site_names.insert(name);
+  }
+  layout_source_.take_captures();
+  for (const StreamId stream : layout_source_.list_known_streams()) {
+    const std::string& name = layout_source_.get_stream_name(stream);
+    space.site_names.emplace(name.substr(0, name.find('/')));
+  }
+  return space;
+}
+
+}  // namespace viewcast::takes
