@@ -10,15 +10,15 @@ constexpr Duration kMinSampleSpacing = 4ms;
 constexpr size_t kMaxSampleCount = 512;
 
 // The offset where `get_position`, one of a sample's two times, equals `position`.
-Duration interpolate_offset(const std::deque<ClockSample>& samples, Duration position, auto get_position) {
+Duration interpolate_offset(const std::deque<ClockSample>& samples, Duration position, auto get_position,
+                            bool is_to_slewed) {
   const auto next = std::ranges::lower_bound(samples, position, {}, get_position);
   if (next == samples.end()) return samples.back().get_offset();
   if (next == samples.begin()) return next->get_offset();
   const ClockSample& previous = *std::prev(next);
-  // No slew halves a clock's rate, so the machine was suspended. The earlier offset never makes a time look more
-  // recent.
+  // No slew halves a clock's rate, so the machine was suspended. Neither conversion then makes a time look more recent.
   if (next->time - previous.time > (2 * (next->value - previous.value)) + 1ms) {
-    return position == get_position(*next) ? next->get_offset() : previous.get_offset();
+    return is_to_slewed || position == get_position(*next) ? next->get_offset() : previous.get_offset();
   }
   const double ratio =
       to_seconds(position - get_position(previous)) / to_seconds(get_position(*next) - get_position(previous));
@@ -41,11 +41,14 @@ void ClockHistory::add_sample(ClockSample sample) {
 
 Duration ClockHistory::to_slewed_time(TimePoint time) const {
   const auto get_time = [](const ClockSample& sample) { return sample.time.time_since_epoch(); };
-  return time.time_since_epoch() + interpolate_offset(samples_, time.time_since_epoch(), get_time);
+  return time.time_since_epoch() +
+         interpolate_offset(samples_, time.time_since_epoch(), get_time, /*is_to_slewed=*/true);
 }
 
 TimePoint ClockHistory::from_slewed_time(Duration value) const {
-  return TimePoint(value - interpolate_offset(samples_, value, [](const ClockSample& sample) { return sample.value; }));
+  return TimePoint(
+      value - interpolate_offset(
+                  samples_, value, [](const ClockSample& sample) { return sample.value; }, /*is_to_slewed=*/false));
 }
 
 }  // namespace viewcast

@@ -70,6 +70,13 @@ TEST(ClockHistoryTest, CaptureBeforeASuspensionKeepsItsAge) {
   EXPECT_EQ(history.from_slewed_time(1100ms), TimePoint(6100ms));
 }
 
+TEST(ClockHistoryTest, CaptureWithinASuspensionKeepsItsAge) {
+  ClockHistory history;
+  history.add_sample({.time = TimePoint(101s), .value = 101s});
+  history.add_sample({.time = TimePoint(106'100ms), .value = 101'100ms});
+  EXPECT_EQ(history.to_slewed_time(TimePoint(104'100ms)), 99'100ms);
+}
+
 TEST(ClockHistoryTest, ReadingNoiseDoesNotChangeAConversion) {
   ClockHistory history;
   for (int index = 0; index < 100; ++index) {
