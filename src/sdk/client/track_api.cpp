@@ -37,6 +37,7 @@ struct viewcast_track_client {  // NOLINT(readability-identifier-naming): a type
   ByteVector payload;
   viewcast_track_message message{};
   bool is_message_private = false;
+  TimePoint message_capture_time;
   std::deque<std::pair<TrackStrings, viewcast_track_info>> tracks;
   std::vector<const viewcast_track_info*> track_pointers;
   std::vector<std::string_view> closed_track_names;  // They point into `tracks`.
@@ -82,6 +83,24 @@ viewcast_result viewcast_track_client_get_space_clock(viewcast_track_client* cli
   });
 }
 
+namespace {
+
+viewcast_result publish_message(viewcast_track_client* client, const void* payload, size_t payload_size,
+                                int64_t capture_time_us, int64_t capture_time_error_us, bool is_private) {
+  return guard_call([&] {
+    check_array("payload", payload, payload_size, kMaxDataMessageSize);
+    auto lock = require_argument(client, "client").endpoint.lock_state();
+    const auto error = client->endpoint.publish_message({static_cast<const uint8_t*>(payload), payload_size},
+                                                        capture_time_us, capture_time_error_us, is_private);
+    lock.unlock();
+    if (error) return report_error(error->result, error->message.c_str());
+    client->socket_host.run_turn();
+    return VIEWCAST_OK;
+  });
+}
+
+}  // namespace
+
 viewcast_result viewcast_track_client_publish_message(viewcast_track_client* client, const void* payload,
                                                       size_t payload_size, int64_t capture_time_us) {
   return viewcast_track_client_publish_message_with_error(client, payload, payload_size, capture_time_us, 0);
@@ -90,16 +109,7 @@ viewcast_result viewcast_track_client_publish_message(viewcast_track_client* cli
 viewcast_result viewcast_track_client_publish_message_with_error(viewcast_track_client* client, const void* payload,
                                                                  size_t payload_size, int64_t capture_time_us,
                                                                  int64_t capture_time_error_us) {
-  return guard_call([&] {
-    check_array("payload", payload, payload_size, kMaxDataMessageSize);
-    auto lock = require_argument(client, "client").endpoint.lock_state();
-    const auto error = client->endpoint.publish_message({static_cast<const uint8_t*>(payload), payload_size},
-                                                        capture_time_us, capture_time_error_us);
-    lock.unlock();
-    if (error) return report_error(error->result, error->message.c_str());
-    client->socket_host.run_turn();
-    return VIEWCAST_OK;
-  });
+  return publish_message(client, payload, payload_size, capture_time_us, capture_time_error_us, /*is_private=*/false);
 }
 
 namespace {
@@ -221,6 +231,7 @@ viewcast_result viewcast_track_client_poll(viewcast_track_client* client, const 
                        .gap = get_gap(delivery->message),
                        .gap_message_count = delivery->message.gap_message_count};
     client->is_message_private = delivery->message.is_private;
+    client->message_capture_time = timing.capture_time;
     *message = &client->message;
     return VIEWCAST_OK;
   });
@@ -263,6 +274,15 @@ uint64_t viewcast::count_unacknowledged_messages(viewcast_track_client& client) 
 
 bool viewcast::is_last_message_private(viewcast_track_client& client) {
   return client.is_message_private;
+}
+
+TimePoint viewcast::get_last_message_capture_time(viewcast_track_client& client) {
+  return client.message_capture_time;
+}
+
+viewcast_result viewcast::publish_private_message(viewcast_track_client& client, ByteSpan payload,
+                                                  int64_t capture_time_us) {
+  return publish_message(&client, payload.data(), payload.size(), capture_time_us, 0, /*is_private=*/true);
 }
 
 bool viewcast::is_listed_track_closed(viewcast_track_client& client, std::string_view track_name) {

@@ -44,7 +44,8 @@ TrackEndpoint::TrackEndpoint(const ClientHost& host, const viewcast_track_client
 }
 
 std::optional<TrackEndpoint::PublishError> TrackEndpoint::publish_message(ByteSpan payload, int64_t capture_time_us,
-                                                                          int64_t capture_time_error_us) {
+                                                                          int64_t capture_time_error_us,
+                                                                          bool is_private) {
   if (!publisher_) throw InputError("publishing needs a track's credential, and this is a viewer's");
   if (capture_time_us != last_capture_time_us_ || capture_time_us == INT64_MIN) {
     validate_capture_time(capture_time_us, last_capture_time_us_, get_api_time_us());
@@ -56,7 +57,8 @@ std::optional<TrackEndpoint::PublishError> TrackEndpoint::publish_message(ByteSp
   const std::optional<std::string> error =
       grant != nullptr && !grant->error.empty()
           ? grant->error
-          : publisher_->queue_message(get_time(), payload, from_api_time_us(capture_time_us), capture_error);
+          : publisher_->queue_message(get_time(), payload, from_api_time_us(capture_time_us), capture_error,
+                                      is_private);
   return error ? std::optional(PublishError{.message = *error}) : std::nullopt;
 }
 

@@ -25,7 +25,7 @@ class TrackEndpoint final : public ClientEndpoint, private GatewayChannel {
 
   // Throws InputError for an invalid argument, or without a track's credential.
   [[nodiscard]] std::optional<PublishError> publish_message(ByteSpan payload, int64_t capture_time_us,
-                                                            int64_t capture_time_error_us = 0);
+                                                            int64_t capture_time_error_us = 0, bool is_private = false);
   // Throws InputError without a viewer's credential. Call update_poll_time after each change to the result.
   [[nodiscard]] DataSubscriber& get_subscriber();
   void update_poll_time();

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <string_view>
 
+#include "core/base/bytes.h"
+#include "core/base/units.h"
 #include "viewcast/tracks.h"
 
 namespace viewcast {
@@ -14,6 +16,11 @@ uint64_t count_unacknowledged_messages(viewcast_track_client& client);
 bool is_site_off_air(viewcast_track_client& client);
 // Whether the message that was polled last, of a reliable subscription, was published off the air.
 bool is_last_message_private(viewcast_track_client& client);
+// Its capture time on the process clock, which unlike that of the C API counts a suspension of the machine.
+TimePoint get_last_message_capture_time(viewcast_track_client& client);
+// As viewcast_track_client_publish_message, for data that derives from private data. Only subscribers inside the studio
+// get the message, whether or not the site is on the air.
+viewcast_result publish_private_message(viewcast_track_client& client, ByteSpan payload, int64_t capture_time_us);
 // DataTrackDescriptor::is_closed of "SITE/NAME", as of the last call of viewcast_track_client_list_tracks.
 bool is_listed_track_closed(viewcast_track_client& client, std::string_view track_name);
 

@@ -91,7 +91,7 @@ const DataGrant* TrackPublisher::find_grant(PeerId gateway) const {
 }
 
 std::optional<std::string> TrackPublisher::queue_message(TimePoint now, ByteSpan payload, TimePoint capture_time,
-                                                         Duration capture_error) {
+                                                         Duration capture_error, bool is_private) {
   const DataTrackDescriptor& descriptor = publication_.descriptor;
   // What a stalled source delivers too late does not count against the rate.
   const bool is_late = now > capture_time + retention_time_;
@@ -110,7 +110,8 @@ std::optional<std::string> TrackPublisher::queue_message(TimePoint now, ByteSpan
                           .epoch = publication_.epoch,
                           .sequence = last_sequence_,
                           .capture_time = capture_time,
-                          .clock_error = capture_error};
+                          .clock_error = capture_error,
+                          .is_private = is_private};
   for (DataPacket& packet : split_data_message(header, payload)) {
     packet.packet_number = ++last_packet_number_;
     if (air_.is_informed()) apply_air_state(packet);

@@ -35,9 +35,10 @@ class TrackPublisher {
   // Null until the gateway has answered.
   [[nodiscard]] const DataGrant* find_grant(PeerId gateway) const;
 
-  // Returns an error message, and drops the message, if it is over the track's rate.
+  // Returns an error message, and drops the message, if it is over the track's rate. With `is_private`, the message
+  // stays inside the studio even while that is on the air.
   [[nodiscard]] std::optional<std::string> queue_message(TimePoint now, ByteSpan payload, TimePoint capture_time,
-                                                         Duration capture_error);
+                                                         Duration capture_error, bool is_private = false);
   // Returns the time of the next call.
   TimePoint send_packets(TimePoint now);
   // Of the published messages, those of which no gateway has acknowledged some packet, before or at its deadline.
