@@ -24,7 +24,7 @@ bool CaptureQueue::Stream::is_head_ready() const {
   return head.envelope.epoch == envelope->epoch && head.envelope.sequence == envelope->sequence + 1;
 }
 
-void CaptureQueue::add_frame(const SubscribedFrame& frame, TimePoint expiry_time) {
+void CaptureQueue::add_frame(TimePoint now, const SubscribedFrame& frame, TimePoint deadline_time) {
   Stream& stream = streams_[frame.track.get_stream()];
   if (queued_size_ + frame.payload.size() > kMaxQueuedSize || stream.entries.size() == kMaxCaptureCountPerStream)
     return;
@@ -35,6 +35,7 @@ void CaptureQueue::add_frame(const SubscribedFrame& frame, TimePoint expiry_time
   auto entry =
       std::ranges::find_if(stream.entries, [&](const Entry& other) { return is_not_earlier(other.capture.envelope); });
   if (entry == stream.entries.end() || entry->capture.envelope.sequence != frame.envelope.sequence) {
+    const TimePoint expiry_time = std::max(now, deadline_time) + kArrivalMargin;
     entry = stream.entries.insert(entry, {{frame.track.get_stream(), frame.envelope, frame.capture_time}, expiry_time});
   }
   std::optional<Capture::Layer>& layer = entry->capture.layers.at(frame.track.layer);

@@ -38,10 +38,17 @@ class CaptureQueue {
   static constexpr size_t kMaxQueuedSize = size_t{512} << 20;
   static constexpr size_t kMaxCaptureCountPerStream = 8192;
 
-  // Copies the payload. Ignores a duplicate. The capture waits until expiry_time at most.
-  void add_frame(const SubscribedFrame& frame, TimePoint expiry_time);
+  // The transport completes a frame whose last segment started before the deadline.
+  static constexpr Duration kArrivalMargin = 100ms;
+
+  // Copies the payload. Ignores a duplicate. After deadline_time, the transport accepts no further layer of the capture
+  // and no earlier capture, so the capture waits until kArrivalMargin after that time at most.
+  void add_frame(TimePoint now, const SubscribedFrame& frame, TimePoint deadline_time);
   // Returns the next capture unless it must wait. `flowing_streams` are those from which more captures are expected.
   std::optional<Capture> take_capture(TimePoint now, Duration tick_period, std::span<const StreamId> flowing_streams);
+  [[nodiscard]] bool has_capture(StreamId stream) const {
+    return streams_.contains(stream) && !streams_.at(stream).entries.empty();
+  }
 
  private:
   struct Entry {

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kChunkInterval = 1s;
 constexpr Duration kPollInterval = 10ms;
-// Beyond the deadline, for the frame or report that ends a source: the slowest camera's period, and a failover.
+// Beyond the deadline and the frame period, for the frame or report that ends a source. It outlasts a failover.
 constexpr Duration kDrainTimeout = 2s;
 
 }  // namespace
@@ -46,7 +46,8 @@ Verdict Recorder::finish_recording(RecordingSink& sink) {
   const TimePoint stop_time = read_process_clock();
   tracks_.stop_recording();
   streams_.stop_recording(stop_time);
-  const TimePoint timeout_time = stop_time + streams_.get_session_state().deadline + kDrainTimeout;
+  const SessionState& state = streams_.get_session_state();
+  const TimePoint timeout_time = stop_time + state.deadline + state.tick_period + kDrainTimeout;
   do {
     poll_sources(sink);
   } while ((streams_.expects_frames() || tracks_.get_completeness().expects_messages()) &&

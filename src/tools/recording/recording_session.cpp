@@ -8,8 +8,6 @@ namespace {
 
 // Bounds what a loss, or a viewer that joins a replay, costs an inter-coded layer.
 constexpr Duration kKeyframeInterval = 2s;
-// The transport completes a frame whose last segment started before the deadline.
-constexpr Duration kArrivalMargin = 100ms;
 
 SocketHost create_socket_host(const ConnectionOptions& connection) {
   const std::vector<const char*> addresses = detail::get_c_strings(connection.gateway_addresses);
@@ -66,7 +64,7 @@ class SubscriptionEndpoint final : public ClientEndpoint, private GatewayChannel
     const auto parsed = subscription_.parse_frame(now, frame->get_info(), frame->get_bytes());
     if (!parsed) return;
     const std::scoped_lock lock(captures_.mutex);
-    captures_.queue.add_frame(*parsed, now + subscription_.get_deadline() + kArrivalMargin);
+    captures_.queue.add_frame(now, *parsed, frame->get_info().capture_time + subscription_.get_deadline());
   }
 
   void send_state(TimePoint now, PeerId gateway, Topic topic, ByteSpan value) override {

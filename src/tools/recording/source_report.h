@@ -10,7 +10,8 @@
 
 namespace viewcast::recording {
 
-// A subscription may take this long to start, including the handshake and the wait for a key frame.
+// A subscription may take this long to start, including the handshake and the wait for a key frame. A stream's first
+// frame may take one frame period longer.
 inline constexpr Duration kJoinTimeout = 3s;
 
 enum class GapKind : uint8_t {
@@ -39,8 +40,10 @@ struct SourceAccount {
   TimePoint last_item_time;  // At first the start of the recording. A track's idle report advances it too.
   std::vector<Gap> gaps;
   uint64_t unlisted_gap_count = 0;
-  bool is_joining = false;    // A layer of the stream still awaits its first key frame. No file stores this.
   TimePoint first_item_time;  // 0 without an item.
+  // No file stores these two, which describe a stream that is being recorded.
+  bool is_joining = false;  // A layer awaits its first key frame, and the time to join has not passed.
+  bool is_silent = false;   // Its first or next frame is overdue.
 };
 
 struct Tolerances {
@@ -73,7 +76,7 @@ class SourceReport {
 
   [[nodiscard]] uint64_t get_item_count() const { return item_count_; }
   [[nodiscard]] SourceAccount make_account(const std::string& name) const {
-    return {name, item_count_, last_item_time_, gaps_, unlisted_gap_count_, false, first_item_time_};
+    return {name, item_count_, last_item_time_, gaps_, unlisted_gap_count_, first_item_time_};
   }
   void append_verdict(const std::string& name, TimePoint stop_time, const Tolerances& tolerances,
                       Verdict& verdict) const;

@@ -8,6 +8,8 @@ namespace {
 
 // A first frame that is merely slow can be reported as a path failure for up to a deadline.
 constexpr Duration kMaxJoinOutage = 500ms;
+// Exceeds the longest frame period of a space.
+constexpr Duration kMaxCameraSilence = 12s;
 
 // The frames that the publisher sent between two of one epoch.
 uint64_t count_missing_frames(const FrameEnvelope& previous, const FrameEnvelope& next) {
@@ -61,7 +63,7 @@ void StreamCompleteness::add_unverified_gap(StreamId id, TimePoint end_time, std
   // An off-air refusal only postpones the join. After a frame, it excludes no loss: public frames may have been lost
   // just before it, and it outlasts an `air on` of an unreachable site.
   const bool is_withheld = !interval.envelope && interval.off_air_duration > 0us &&
-                           end_time - interval.capture_time <= interval.off_air_duration + kJoinTimeout;
+                           end_time - interval.capture_time <= interval.off_air_duration + get_join_timeout();
   reports_.at(id).add_gap({.kind = is_withheld ? GapKind::kWithheld : GapKind::kUnverified,
                            .start_time = interval.capture_time,
                            .end_time = end_time,
@@ -75,7 +77,7 @@ void StreamCompleteness::add_preceding_gaps(const Capture& capture) {
     const bool is_consecutive = interval.envelope && interval.envelope->epoch == capture.envelope.epoch &&
                                 count_missing_frames(*interval.envelope, capture.envelope) == 0;
     const bool is_late =
-        capture.capture_time - interval.start_time > kJoinTimeout || interval.outage_duration > kMaxJoinOutage;
+        capture.capture_time - interval.start_time > get_join_timeout() || interval.outage_duration > kMaxJoinOutage;
     if (!is_consecutive && is_late) add_unverified_gap(capture.stream, capture.capture_time, "no key frame arrived");
     return;
   }
@@ -119,7 +121,8 @@ size_t StreamCompleteness::record_capture(const Capture& capture) {
   add_preceding_gaps(capture);
   const bool is_complete = layer_count == capture.envelope.layer_count;
   if (!interval.envelope) interval.join_delay = interval.off_air_duration;
-  if (capture.capture_time - interval.start_time > (is_complete ? Duration() : interval.join_delay + kJoinTimeout))
+  if (capture.capture_time - interval.start_time >
+      (is_complete ? Duration() : interval.join_delay + get_join_timeout()))
     interval.phase = Phase::kRecording;
   SourceReport& report = reports_.at(capture.stream);
   if (!is_complete && interval.phase == Phase::kRecording) {
@@ -143,13 +146,25 @@ std::vector<StreamId> StreamCompleteness::list_subscribed_streams() const {
   return {streams.begin(), streams.end()};
 }
 
+SourceAccount StreamCompleteness::make_account(TimePoint now, StreamId id, const std::string& name,
+                                               Duration queue_delay) const {
+  SourceAccount account = reports_.at(id).make_account(name);
+  const auto entry = intervals_.find(id);
+  if (entry == intervals_.end()) return account;
+  const Interval& interval = entry->second;
+  account.is_joining = interval.phase == Phase::kJoining && now - interval.start_time < get_join_timeout();
+  account.is_silent =
+      now - interval.capture_time >= queue_delay + (interval.envelope ? kMaxCameraSilence : get_join_timeout());
+  return account;
+}
+
 void StreamCompleteness::append_verdict(TimePoint stop_time, const Tolerances& tolerances,
                                         const std::function<std::string(StreamId)>& get_name, Verdict& verdict) {
   for (const auto& [id, interval] : intervals_) add_unverified_gap(id, stop_time, "no later frame arrived");
   intervals_.clear();
   for (auto& [id, report] : reports_) {
     // The whole take may lie within a stream's time to join.
-    if (report.is_empty() && stop_time - start_time_ <= kJoinTimeout) {
+    if (report.is_empty() && stop_time - start_time_ <= get_join_timeout()) {
       report.add_gap({.kind = GapKind::kUnverified,
                       .start_time = start_time_,
                       .end_time = stop_time,

@@ -29,6 +29,7 @@ class StreamCompleteness {
  public:
   explicit StreamCompleteness(TimePoint start_time) : start_time_(start_time) {}
 
+  void set_tick_period(Duration tick_period) { tick_period_ = tick_period; }
   // An empty list ends the recording.
   void set_required_streams(TimePoint now, std::span<const StreamId> streams);
   // The layout lacked the camera of a required stream from removal_time, or from the start, until layout_entry_time. So
@@ -42,10 +43,10 @@ class StreamCompleteness {
   // The required streams, and those whose interval still awaits the frame that ends it.
   [[nodiscard]] std::vector<StreamId> list_subscribed_streams() const;
   [[nodiscard]] const std::map<StreamId, SourceReport>& get_reports() const { return reports_; }
-  // Until the stream's first frame with all its layers, or until its time to join has passed and a frame arrives.
-  [[nodiscard]] bool is_joining(StreamId id) const {
-    return intervals_.contains(id) && intervals_.at(id).phase == Phase::kJoining;
-  }
+  [[nodiscard]] Duration get_join_timeout() const { return kJoinTimeout + tick_period_; }
+  // `queue_delay` is the longest time for which a capture that has arrived may still wait for record_capture.
+  [[nodiscard]] SourceAccount make_account(TimePoint now, StreamId id, const std::string& name,
+                                           Duration queue_delay) const;
   // Ends every interval.
   void append_verdict(TimePoint stop_time, const Tolerances& tolerances,
                       const std::function<std::string(StreamId)>& get_name, Verdict& verdict);
@@ -75,6 +76,7 @@ class StreamCompleteness {
   void add_preceding_gaps(const Capture& capture);
 
   TimePoint start_time_;
+  Duration tick_period_{};
   std::map<StreamId, Interval> intervals_;
   std::map<StreamId, SourceReport> reports_;
 };

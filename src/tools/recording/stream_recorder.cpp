@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/base/error.h"
 #include "core/viewer/refusal_text.h"
@@ -53,6 +54,7 @@ StreamRecorder::StreamRecorder(const RecordOptions& options, TimePoint start_tim
 std::vector<Capture> StreamRecorder::take_captures() {
   std::ranges::transform(sessions_, states_.begin(), &RecordingSession::read_state);
   const TimePoint now = read_process_clock();
+  completeness_.set_tick_period(get_session_state().tick_period);
   follow_layout(now);
   expand_wildcards(now);
   update_required_streams(now);
@@ -241,8 +243,13 @@ void StreamRecorder::append_verdict(const Tolerances& tolerances, Verdict& verdi
 }
 
 void StreamRecorder::append_accounts(std::vector<SourceAccount>& accounts) {
-  for (const auto& [stream, report] : completeness_.get_reports())
-    accounts.emplace_back(report.make_account(get_stream_name(stream))).is_joining = completeness_.is_joining(stream);
+  const TimePoint now = read_process_clock();
+  const Duration max_queue_delay = get_session_state().deadline + CaptureQueue::kArrivalMargin;
+  const std::scoped_lock lock(captures_.mutex);
+  for (const StreamId stream : std::views::keys(completeness_.get_reports())) {
+    const Duration queue_delay = captures_.queue.has_capture(stream) ? max_queue_delay : 0us;
+    accounts.push_back(completeness_.make_account(now, stream, get_stream_name(stream), queue_delay));
+  }
 }
 
 const std::string& StreamRecorder::get_stream_name(StreamId stream) {

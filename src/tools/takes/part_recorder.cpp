@@ -11,8 +11,6 @@ namespace viewcast::takes {
 namespace {
 
 constexpr Duration kStatusUpdateInterval = 100ms;
-// A camera that has delivered no frame for this long, or at all after kJoinTimeout, is reported during the take.
-constexpr Duration kMaxCameraSilence = 12s;
 
 TimePoint read_library_clock() {
   return TimePoint(read_api_clock());
@@ -26,14 +24,11 @@ std::string format_count(ptrdiff_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
 
-// `now` is on the report's clock, and empty for a finished part.
-std::string describe_problem(const PartReport& report, std::optional<TimePoint> now) {
+std::string describe_problem(const PartReport& report) {
   if (report.site_names.empty()) return "no gateway has answered";
   std::vector<std::string> names;
   for (const SourceAccount& source : report.sources) {
-    const bool is_silent =
-        now && is_stream(source) && (source.item_count == 0 || *now - source.last_item_time > kMaxCameraSilence);
-    if (is_silent || std::ranges::count(source.gaps, GapKind::kWithheld, &Gap::kind) < std::ssize(source.gaps))
+    if (source.is_silent || std::ranges::count(source.gaps, GapKind::kWithheld, &Gap::kind) < std::ssize(source.gaps))
       names.push_back(source.name);
   }
   return names.empty() ? "" : fmt::format("gaps in {}", fmt::join(names, ", "));
@@ -108,13 +103,11 @@ PartReport PartRecorder::make_report(recording::Recorder& recorder) {
 void PartRecorder::update_status(PartPhase phase, const PartReport& report, bool has_off_air_file) {
   const std::scoped_lock lock(mutex_);
   const TimePoint now = read_library_clock() + space_.unix_offset;
-  const std::string problem =
-      describe_problem(report, phase == PartPhase::kFinished ? std::nullopt : std::optional(now));
-  const bool is_joining =
-      !problem.empty() || report.sources.empty() || std::ranges::any_of(report.sources, &SourceAccount::is_joining);
-  if (phase == PartPhase::kRecording && status_.phase == PartPhase::kJoining && is_joining &&
-      now - report.join_time < recording::kJoinTimeout)
-    return;
+  const std::string problem = describe_problem(report);
+  const bool has_no_listing = report.site_names.empty() || report.sources.empty();
+  const bool is_joining = std::ranges::any_of(report.sources, &SourceAccount::is_joining) ||
+                          (has_no_listing && now - report.join_time < recording::kJoinTimeout);
+  if (phase == PartPhase::kRecording && status_.phase == PartPhase::kJoining && is_joining) return;
   const ptrdiff_t camera_count = std::ranges::count_if(report.sources, is_stream);
   status_ = {.phase = phase,
              .take_name = report.take_name,

@@ -16,10 +16,11 @@ class CaptureQueueTest : public testing::Test {
  protected:
   void add_frame(uint16_t camera_index, uint64_t sequence, Duration capture_time, uint8_t layer = 0) {
     envelope.sequence = sequence;
-    queue.add_frame({.track = make_track_id({.camera_index = camera_index}, layer),
+    queue.add_frame(now,
+                    {.track = make_track_id({.camera_index = camera_index}, layer),
                      .envelope = envelope,
                      .capture_time = TimePoint(capture_time)},
-                    now + kDeadline);
+                    now + remaining_time - CaptureQueue::kArrivalMargin);
   }
 
   // "CAMERA:SEQUENCE/LAYERS" of each capture that need not wait.
@@ -36,6 +37,7 @@ class CaptureQueueTest : public testing::Test {
   FrameEnvelope envelope;
   std::vector<StreamId> flowing_streams{{.camera_index = 0}};
   TimePoint now;
+  Duration remaining_time = kDeadline;  // From a frame's arrival until no other layer of it can arrive.
 };
 
 TEST_F(CaptureQueueTest, ARepairThatTrailsLaterFramesIsKeptUntilTheDeadline) {
@@ -57,6 +59,19 @@ TEST_F(CaptureQueueTest, ACaptureWaitsForItsLayersUntilTheDeadline) {
   EXPECT_THAT(take_captures(), ElementsAre("0:1/3"));
   now += kDeadline;
   EXPECT_THAT(take_captures(), ElementsAre("0:2/1"));
+}
+
+TEST_F(CaptureQueueTest, ACachedCaptureWhoseUpperLayerHasExpiredDelaysOthersOnlyByTheMargin) {
+  envelope.layer_count = 2;
+  remaining_time = 0s;
+  add_frame(0, 1, -kDeadline);
+  remaining_time = kDeadline;
+  for (const uint8_t layer : {0, 1}) add_frame(0, 2, 0ms, layer);
+  EXPECT_THAT(take_captures(), IsEmpty());
+  EXPECT_TRUE(queue.has_capture({.camera_index = 0}));
+  now += CaptureQueue::kArrivalMargin;
+  EXPECT_THAT(take_captures(), ElementsAre("0:1/1", "0:2/2"));
+  EXPECT_FALSE(queue.has_capture({.camera_index = 0}));
 }
 
 TEST_F(CaptureQueueTest, SimultaneousCapturesLeaveInTheOrderOfTheirStreams) {

@@ -80,6 +80,27 @@ TEST_F(StreamCompletenessTest, ACameraMayStartWithinTheTimeToJoin) {
   EXPECT_THAT(finish_recording().failures, IsEmpty());
 }
 
+TEST_F(StreamCompletenessTest, AStreamIsNotSilentWhileItsFirstCaptureWaitsInTheQueue) {
+  const auto make_account = [this](int tick, Duration queue_delay) {
+    return completeness.make_account(get_tick_time(tick), stream, "a/0", queue_delay);
+  };
+  EXPECT_TRUE(make_account(29, 0s).is_joining);
+  EXPECT_FALSE(make_account(29, 0s).is_silent);
+  EXPECT_TRUE(make_account(30, 0s).is_silent);
+  EXPECT_FALSE(make_account(30, 3s).is_joining);
+  EXPECT_FALSE(make_account(30, 3s).is_silent);
+  EXPECT_TRUE(make_account(60, 3s).is_silent);
+}
+
+TEST_F(StreamCompletenessTest, TheTimeToJoinIncludesAFramePeriod) {
+  completeness.set_tick_period(10s);
+  const SourceAccount account = completeness.make_account(get_tick_time(99), stream, "a/0", 0s);
+  EXPECT_TRUE(account.is_joining);
+  EXPECT_FALSE(account.is_silent);
+  record_ticks(100, 100);
+  EXPECT_THAT(finish_recording().failures, IsEmpty());
+}
+
 TEST_F(StreamCompletenessTest, OneLostFrameFailsTheRecording) {
   record_ticks(1, 9);
   record_ticks(11, 100);
