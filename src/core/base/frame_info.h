@@ -42,6 +42,8 @@ struct FrameInfo {
   Duration clock_error{};
   CaptureStamp sender_stamp;  // Before the last hop's translation. Its clock_id is the sender's PeerId.
   bool is_private = false;    // Set by the publisher: only viewers inside its studio may get the frame.
+  // From a publisher to its gateway: AirLedger::compute_off_digest of the ledger under which is_private was decided.
+  uint32_t off_digest = 0;
 };
 
 }  // namespace viewcast

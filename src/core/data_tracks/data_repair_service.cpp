@@ -115,9 +115,7 @@ void DataRepairService::receive_repair(TimePoint now, PeerId peer, ByteSpan byte
     return;
   }
   if (std::optional<DataPacket>& packet = repair->packet) {
-    const CaptureStamp stamp = translate_capture(*packet, context_.transport, peer);
-    packet->capture_time = stamp.capture_time;
-    packet->clock_error = stamp.clock_error;
+    context_.access->import_packet(peer, *packet);
     if (packet->capture_time <= now) cache_packet(*packet);
   }
   return_repair(now, std::move(*repair));
@@ -130,9 +128,7 @@ void DataRepairService::return_repair(TimePoint now, DataRepair repair) {
   const PeerKind kind = context_.peers.at(peer).kind;
   if (kind != PeerKind::kViewer && (kind != PeerKind::kRemoteGateway || repair.return_path.empty())) return;
   // An unmarked message from before the last `air on` stays inside too, and its subscriber must not wait for it.
-  if (const std::optional<DataPacket>& packet = repair.packet; packet && packet->track.site == context_.site &&
-                                                               context_.is_open_to_clients &&
-                                                               !context_.access->may_send(peer, *packet)) {
+  if (const std::optional<DataPacket>& packet = repair.packet; packet && context_.access->is_withheld(peer, *packet)) {
     DataRepairRequest request{.track = packet->track, .epoch = packet->epoch};
     request.return_path = repair.return_path;
     repair = make_gap_repair(request, packet->sequence, packet->sequence + 1, DataGapReason::kWithheld);

@@ -134,11 +134,7 @@ void DataTrackService::receive_packet(TimePoint now, PeerId peer, DataPacket pac
     has_new_state_ = true;  // A publisher that returns from a stall awaits its admission.
     return;
   }
-  const CaptureStamp stamp = translate_capture(packet, context_.transport, peer);
-  packet.capture_time = stamp.capture_time;
-  packet.clock_error = stamp.clock_error;
-  packet.is_private |=
-      context_.access->needs_private_mark(packet.track.site, std::nullopt, stamp.capture_time - stamp.clock_error);
+  context_.access->import_packet(peer, packet);
   forward_packet(now, std::move(packet), context_.peers.at(peer).kind == PeerKind::kSibling);
 }
 

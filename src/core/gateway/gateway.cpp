@@ -273,10 +273,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
   }
 
   void on_frame_started(TimePoint now, PeerId /*peer*/, const FramePointer& frame) override {
-    const FrameInfo& info = frame->get_info();
-    if (parts_.access.needs_private_mark(info.track.site, info.track.camera_index,
-                                         info.capture_time - info.clock_error))
-      frame->mark_private();
+    parts_.access.import_frame(*frame);
     parts_.children.forward_frame(now, frame);
     parts_.viewer_forwarder.forward_frame(now, frame);
     parts_.edges.forward_frame(now, frame);

@@ -90,6 +90,7 @@ struct StreamLink {
 
   LanEvidence lan_evidence;
   size_t near_acknowledgment_count = 0;
+  TimePoint stall_time = kDistantPast;  // When the acknowledgments of a near viewer were last overdue.
   TimePoint ping_time = kDistantPast;
   std::string ping_payload;
 };

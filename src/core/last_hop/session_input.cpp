@@ -159,8 +159,14 @@ AddressLocation SessionInput::locate_session(const ViewerSessionConfig& config) 
 void SessionInput::update_location(TimePoint now, ViewerSession& session) {
   LocationState location = LocationState::kOutside;
   if (session.address_location == AddressLocation::kInsideWithEvidence) {
-    if (now < session.open_time + kMaxUndecidedDuration) location = LocationState::kUndecided;
-    if (session.link.lan_evidence.is_valid_at(now)) location = LocationState::kInside;
+    StreamLink& link = session.link;
+    // Evidence that expires during a pause or an outage says nothing about the distance, so it is measured again.
+    if (!session.is_outside() && link.near_acknowledgment_count >= LanEvidence::kSampleCount &&
+        now > link.model.get_oldest_send_time() + kMaxUndecidedDuration)
+      link.stall_time = now;
+    if (now < std::max(session.open_time, link.stall_time) + kMaxUndecidedDuration)
+      location = LocationState::kUndecided;
+    if (link.lan_evidence.is_valid_at(now)) location = LocationState::kInside;
   }
   if (session.address_location == AddressLocation::kInside) location = LocationState::kInside;
   if (std::exchange(session.location, location) == location) return;

@@ -38,9 +38,13 @@ class Frame {
   [[nodiscard]] ByteSpan get_route() const { return route_; }
   void set_route(ByteVector route) { route_ = std::move(route); }
 
-  // For the publisher and its gateway, before they send the frame.
+  // These two are for the publisher and its gateway, before they send the frame.
   void mark_private() {
     info_.is_private = true;
+    cached_layout_ = {};
+  }
+  void set_off_digest(uint32_t digest) {
+    info_.off_digest = digest;
     cached_layout_ = {};
   }
 

@@ -7,8 +7,9 @@ namespace viewcast {
 
 SegmentLayout::SegmentLayout(const SegmentDescription& description, size_t max_symbol_size)
     : description_(description) {
+  description_.air_mark = (uint64_t{description.frame.off_digest} << 1) | (description.frame.is_private ? 1U : 0U);
   MessageWriter writer;
-  writer.write(description);
+  writer.write(description_);
   const ByteSpan bytes = writer.get_bytes();
   const size_t total_size = bytes.size() + description.length;
   description_size_ = bytes.size();
@@ -23,7 +24,9 @@ std::optional<SegmentLayout> SegmentLayout::parse_first_symbol(ByteSpan first_sy
   SegmentLayout layout;
   MessageReader reader(prefix);
   reader.read(layout.description_);
-  const auto& [frame, offset, length, route] = layout.description_;
+  auto& [frame, offset, length, route, air_mark] = layout.description_;
+  frame.is_private = (air_mark & 1U) != 0;
+  frame.off_digest = static_cast<uint32_t>(air_mark >> 1);
   if (!reader.is_valid() || frame.size > kMaxFrameSize || uint64_t{offset} + length > frame.size) return std::nullopt;
   if (!is_valid_clock_error(frame.clock_error) || route.size() > kMaxRouteSize) return std::nullopt;
 

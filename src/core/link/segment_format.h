@@ -50,12 +50,13 @@ struct SegmentDescription {
   FrameInfo frame;  // capture_time is on the sender's clock.
   uint32_t offset = 0;
   uint32_t length = 0;
-  ByteVector route;  // See SendOptions::route.
+  ByteVector route;       // See SendOptions::route.
+  uint64_t air_mark = 0;  // SegmentLayout stores frame.is_private in bit 0, and frame.off_digest above it.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.frame.track, self.frame.frame_number, self.frame.capture_time, self.frame.size,
                     self.frame.is_keyframe, self.frame.clock_error, self.offset, self.length, self.route,
-                    self.frame.is_private);
+                    self.air_mark);
   }
 };
 

@@ -55,6 +55,36 @@ bool AccessControl::may_send(PeerId peer, const DataPacket& packet) const {
   return may_send(peer, packet.track.site, std::nullopt, packet.capture_time - packet.clock_error, is_private);
 }
 
+bool AccessControl::is_withheld(PeerId peer, const DataPacket& packet) const {
+  if (packet.track.site != context_.site || !context_.is_open_to_clients || may_send(peer, packet)) return false;
+  if (viewers_.contains(peer) && !locator_.is_inside(peer) && !locator_.is_outside(peer)) return false;
+  return packet.is_private || air_switch_.get_replica().get_status(std::nullopt) != AirStatus::kOffSinceStart;
+}
+
+void AccessControl::import_frame(Frame& frame) const {
+  const FrameInfo& info = frame.get_info();
+  if (info.track.site != context_.site) return;
+  // Only the publisher knows which pictures a frame depends on, so its capture time alone proves nothing.
+  if (!air_switch_.get_replica().is_current_digest(info.track.camera_index, info.off_digest) ||
+      needs_private_mark(info.track.camera_index, info.capture_time - info.clock_error))
+    frame.mark_private();
+  frame.set_off_digest(0);
+}
+
+void AccessControl::import_packet(PeerId peer, DataPacket& packet) const {
+  const CaptureStamp stamp = translate_capture(packet, context_.transport, peer);
+  packet.capture_time = stamp.capture_time;
+  packet.clock_error = stamp.clock_error;
+  packet.is_private |=
+      packet.track.site == context_.site && needs_private_mark(std::nullopt, stamp.capture_time - stamp.clock_error);
+}
+
+bool AccessControl::needs_private_mark(std::optional<uint16_t> camera_index, TimePoint earliest_capture_time) const {
+  const AirReplica& air = air_switch_.get_replica();
+  return air.is_private(camera_index, earliest_capture_time) &&
+         air.get_status(camera_index) != AirStatus::kOffSinceStart;
+}
+
 bool AccessControl::is_camera_withheld(uint16_t camera_index) const {
   return std::ranges::count(std::views::values(air_switch_.get_withheld_sources()), camera_index) > 0;
 }

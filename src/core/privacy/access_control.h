@@ -40,14 +40,14 @@ class AccessControl {
                     info.is_private);
   }
   [[nodiscard]] bool may_send(PeerId peer, const DataPacket& packet) const;
-  // Whether the own site's data needs the mark, which a publisher that has missed an `off` does not set. A recorder
-  // inside the studio relies on it. A gateway that still awaits the state marks nothing.
-  [[nodiscard]] bool needs_private_mark(SiteId source, std::optional<uint16_t> camera_index,
-                                        TimePoint earliest_capture_time) const {
-    const AirReplica& air = air_switch_.get_replica();
-    return source == context_.site && air.is_private(camera_index, earliest_capture_time) &&
-           air.get_status(camera_index) != AirStatus::kOffSinceStart;
-  }
+  // Whether `peer` will never get this packet of the own site. While the viewer's location or the air state is unknown,
+  // neither this nor may_send holds, and the subscriber repeats its request.
+  [[nodiscard]] bool is_withheld(PeerId peer, const DataPacket& packet) const;
+  // Every received frame and packet, live or repaired, passes one of these two. They set the mark that a publisher
+  // omits if it has missed an `off`, and on which a recorder inside the studio relies. import_packet also translates
+  // the capture time from the clock of `peer`.
+  void import_frame(Frame& frame) const;
+  void import_packet(PeerId peer, DataPacket& packet) const;
   // The mark for a message that the gateway publishes itself.
   [[nodiscard]] bool is_track_data_private(TimePoint earliest_capture_time) const {
     return air_switch_.get_replica().is_private(std::nullopt, earliest_capture_time);
@@ -72,6 +72,8 @@ class AccessControl {
   };
 
   void update_expiry(PeerId peer, Viewer& viewer);
+  // For the own site's sources. False while the gateway awaits the air state.
+  [[nodiscard]] bool needs_private_mark(std::optional<uint16_t> camera_index, TimePoint earliest_capture_time) const;
 
   GatewayContext& context_;
   const AirSwitch& air_switch_;

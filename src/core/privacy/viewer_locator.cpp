@@ -44,7 +44,7 @@ void ViewerLocator::update_viewer(TimePoint now, PeerId peer, Viewer& viewer) {
   const SocketAddress address = get_address(peer);
   const bool has_moved = viewer.ip != address.ip;
   if (has_moved) {
-    is_changed_ |= viewer.location == Location::kInside;  // Since the move, is_outside has been true.
+    if (viewer.location == Location::kInside) viewer.undecided_end_time = now + kMaxUndecidedDuration;
     viewer.ip = address.ip;
     viewer.evidence = {};
     probe_send_times_.erase(peer);
@@ -101,7 +101,8 @@ void ViewerLocator::finish_probes(TimePoint now) {
 ViewerLocator::Location ViewerLocator::get_location(PeerId peer) const {
   if (const auto fixed = fixed_locations_.find(peer); fixed != fixed_locations_.end()) return fixed->second;
   const Viewer& viewer = viewers_.at(peer);
-  return viewer.ip == get_address(peer).ip ? viewer.location : Location::kOutside;
+  const bool has_moved = viewer.ip != get_address(peer).ip;
+  return has_moved && viewer.location == Location::kInside ? Location::kUndecided : viewer.location;
 }
 
 const SocketAddress& ViewerLocator::get_address(PeerId peer) const {

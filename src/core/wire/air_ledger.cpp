@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "core/base/random.h"
+
 namespace viewcast {
 namespace {
 
@@ -85,6 +87,13 @@ bool AirLedger::has_off_since(const AirLedger& earlier, bool must_be_ended) cons
     const uint64_t excluded_count = must_be_ended ? std::ranges::count_if(issuer.state.commands, is_new_off) : 0;
     return issuer.get_newest_version() / 2 > (known_version / 2) + excluded_count;
   });
+}
+
+uint32_t AirLedger::compute_off_digest() const {
+  uint64_t digest = 0;
+  for (const AirIssuer& issuer : issuers)
+    digest ^= Random(Random(issuer.id).draw_bits() + (issuer.get_newest_version() / 2)).draw_bits();
+  return static_cast<uint32_t>(digest);
 }
 
 AirState AirLedger::combine_states(const AirState& base_state) const {

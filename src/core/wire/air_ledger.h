@@ -46,6 +46,8 @@ struct AirLedger {
   [[nodiscard]] bool includes_ledger(const AirLedger& other) const;
   // Whether this copy proves an `off` that `earlier` lacks. With must_be_ended, only one that has since ended counts.
   [[nodiscard]] bool has_off_since(const AirLedger& earlier, bool must_be_ended) const;
+  // Identifies the set of `off` commands in this copy, whether or not they have ended. It is 0 for an empty ledger.
+  [[nodiscard]] uint32_t compute_off_digest() const;
   // Off the air for each source for which `base_state` or any issuer is. All of the result's versions are 0.
   [[nodiscard]] AirState combine_states(const AirState& base_state) const;
 

@@ -9,6 +9,8 @@ namespace {
 
 // Longer than any encoder's lookahead, and than any publisher keeps a message.
 constexpr Duration kMaxOnAirDuration = 1h;
+// A publisher that has missed this many commands for other cameras counts as having missed one for itself.
+constexpr size_t kMaxOffDigestCount = 64;
 
 void end_start_state(AirState& start_state, std::optional<uint16_t> camera_index) {
   // The higher version lets the command for the whole site replace those for single cameras.
@@ -74,6 +76,10 @@ AirStatus AirReplica::get_status(std::optional<uint16_t> camera_index) const {
   return std::ranges::any_of(history_.ledger.issuers, has_off) ? AirStatus::kOffByCommand : AirStatus::kOffSinceStart;
 }
 
+bool AirReplica::is_current_digest(std::optional<uint16_t> camera_index, uint32_t off_digest) const {
+  return std::ranges::count(get_source(camera_index).off_digests, off_digest) > 0;
+}
+
 void AirReplica::set_history(TimePoint now, AirHistory history) {
   if (history == history_) return;
   ++revision_;
@@ -85,7 +91,12 @@ void AirReplica::set_history(TimePoint now, AirHistory history) {
   for (const AirCommand& command : state_.commands) {
     sources_.try_emplace(command.camera_index, sources_.at(std::nullopt));
   }
+  const uint32_t off_digest = history_.ledger.compute_off_digest();
   for (auto& [camera_index, source] : sources_) {
+    std::vector<uint32_t>& digests = source.off_digests;
+    if (state_.is_off_air(camera_index) || has_missed_off) digests.clear();
+    if (digests.empty() || digests.back() != off_digest) digests.push_back(off_digest);
+    if (digests.size() > kMaxOffDigestCount) digests.erase(digests.begin());
     if (state_.is_off_air(camera_index)) {
       source.on_air_time = kNever;
     } else if (source.on_air_time == kNever || has_missed_off) {

@@ -80,6 +80,10 @@ class AirReplica {
   [[nodiscard]] bool is_private(std::optional<uint16_t> camera_index, TimePoint earliest_capture_time) const {
     return earliest_capture_time < get_source(camera_index).on_air_time;
   }
+  // AirLedger::compute_off_digest of this copy.
+  [[nodiscard]] uint32_t get_off_digest() const { return sources_.at(std::nullopt).off_digests.back(); }
+  // Whether a process with this digest knows of every `off` that this copy has for the source.
+  [[nodiscard]] bool is_current_digest(std::optional<uint16_t> camera_index, uint32_t off_digest) const;
   // How often the source has gone on the air since the start.
   [[nodiscard]] uint64_t get_on_air_count(std::optional<uint16_t> camera_index) const {
     return get_source(camera_index).on_air_count;
@@ -93,6 +97,8 @@ class AirReplica {
   struct Source {
     TimePoint on_air_time = kNever;  // kNever exactly while the source is off the air.
     uint64_t on_air_count = 0;
+    // The ledger's digests since the source was last off the air, oldest first. An `off` for another camera adds one.
+    std::vector<uint32_t> off_digests{0};
   };
 
   void set_history(TimePoint now, AirHistory history);
@@ -102,7 +108,7 @@ class AirReplica {
   AirHistory history_;
   AirState state_ = history_.start_state;
   // A camera without an entry has that of the empty key.
-  std::map<std::optional<uint16_t>, Source> sources_{{std::nullopt, {kNever, 0}}};
+  std::map<std::optional<uint16_t>, Source> sources_{{std::nullopt, {kNever, 0, {0}}}};
   TimePoint last_off_time_ = kDistantPast;
   uint64_t off_version_ = 0;
   uint64_t revision_ = 0;

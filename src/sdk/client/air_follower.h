@@ -29,6 +29,7 @@ class AirFollower {
   [[nodiscard]] bool is_private(TimePoint earliest_capture_time) const {
     return !is_informed_ || replica_.is_private(camera_index_, earliest_capture_time);
   }
+  [[nodiscard]] uint32_t get_off_digest() const { return replica_.get_off_digest(); }
   // Frames stay private for this long after an `on`, because other sites could not get them within the deadline.
   [[nodiscard]] Duration get_join_delay() const;
 

@@ -281,6 +281,7 @@ void PublisherEndpoint::send_new_frames(TimePoint now, const GatewayState& activ
 void PublisherEndpoint::apply_air_state(Frame& frame) {
   const FrameInfo& info = frame.get_info();
   const AirFollower& air = get_air_follower();
+  frame.set_off_digest(air.get_off_digest());
   const auto is_private = [&air](TimePoint time) { return air.is_private(time - air.get_join_delay()); };
   // Just after an `on`, the lower layers wait for the key frame of the top one, so that no frame leaves incomplete.
   FrameInfo deciding_info = info;

@@ -13,6 +13,7 @@
 
 #include "core/gateway/gateway.h"
 #include "core/link/transport.h"
+#include "core/wire/air_replica.h"
 #include "core/wire/codec.h"
 #include "core/wire/gateway_messages.h"
 #include "lab/simulated_security/simulated_security_provider.h"
@@ -108,6 +109,8 @@ struct ScriptedPeer final : Node, TransportListener {
     const ByteVector payload(2000);
     const TimePoint deadline = get_time() + 300ms;
     FrameInfo info{make_track_id(stream, 0), next_frame_number++, get_time(), static_cast<uint32_t>(payload.size())};
+    info.off_digest =
+        find_message<AirReport>(Topic::kAirReport).value_or(AirReport{}).history.ledger.compute_off_digest();
     for (const bool is_keyframe : keyframe_flags) {
       info.is_keyframe = is_keyframe;
       transport.send_frame(get_time(), gateway, transport.create_frame(info, {}, payload), {1, deadline, deadline});

@@ -255,6 +255,18 @@ TEST(LastHopPrivacy, PingsRenewTheEvidenceOnlyIfThePagesScriptHasBeenNear) {
   }
 }
 
+TEST(LastHopPrivacy, APauseThatOutlastsItsEvidenceDoesNotMakeABrowserAnOutsideOne) {
+  LinkOptions link;
+  link.get_read_time = [](Duration time) { return time < 2s ? time : std::max<Duration>(time, 14s); };
+  Show show;
+  show.send_input(LocationRules{});
+  show.add_viewer(link, kPartialFrames, {.location = SessionLocation::kByRoundTrip, .address = kPrivateHost});
+  for (int step = 0; step < 200; ++step) {
+    show.run_for(100ms);
+    ASSERT_FALSE(show.last_hop.list_sessions().at(0).is_outside) << step;
+  }
+}
+
 TEST(LastHopBudget, ViewersLoseUpperLayersAndThenLowRanksTogetherWhoeverCameFirst) {
   Show show;
   for (int count = 0; count < 5; ++count) show.add_viewer();
