@@ -5,6 +5,7 @@ import argparse
 import collections
 import concurrent.futures
 import os
+import queue
 import re
 import subprocess
 import sys
@@ -20,6 +21,7 @@ SOURCE_DIRECTORY = TESTS_DIRECTORY.parent
 # The end of a case's process namespace ends every process that the case started.
 UNSHARE_COMMAND = ["unshare", "--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child"]
 TIMEOUT_S = 600
+CORES_PER_LOAD_CASE = 4
 
 
 def run_program(command, **options):
@@ -44,6 +46,17 @@ def run_script(path, environment):
         return Outcome(exit_code), f"{output}\n{Path(directory, 'summary').read_text()}".strip()
 
 
+def run_load_script(path, environment, free_core_sets):
+    """Waits for a set of cores that no other load case uses. The case inherits the affinity of this thread."""
+    cores, all_cores = free_core_sets.get(), os.sched_getaffinity(0)
+    os.sched_setaffinity(0, cores)
+    try:
+        return run_script(path, environment)
+    finally:
+        os.sched_setaffinity(0, all_cores)
+        free_core_sets.put(cores)
+
+
 def select_schedule_outcome(rule, exit_code, output):
     """Only a violation of `rule` is expected, and never one of a safety rule."""
     if exit_code == 0:
@@ -61,17 +74,17 @@ def replay_schedule(path, build_directory):
 
 
 def main():
-    core_count = len(os.sched_getaffinity(0))
+    cores = sorted(os.sched_getaffinity(0))
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("patterns", metavar="PATTERN", nargs="*", help="a name, or a glob such as 'privacy/*'")
     parser.add_argument("--build-directory", type=lambda text: Path(text).resolve(), default=SOURCE_DIRECTORY / "build")
     parser.add_argument("--control", action="store_true", help="omit the triggers, so that every case must pass")
-    parser.add_argument("--jobs", type=int, default=max(1, core_count * 3 // 4))
+    parser.add_argument("--jobs", type=int, default=max(1, len(cores) * 3 // 4))
     parser.add_argument("--skip-intermittent", action="store_true", help="skip the intermittent known issues")
     parser.add_argument("--verbose", action="store_true", help="print all output of each case")
     arguments = parser.parse_args()
 
-    paths = sorted([*TESTS_DIRECTORY.glob("regressions/*/*.py"), *TESTS_DIRECTORY.glob("known_issues/cases/*.py")])
+    paths = sorted([*TESTS_DIRECTORY.glob("regressions/*/*.py"), *TESTS_DIRECTORY.glob("known_issues/*/*.py")])
     if not arguments.control:
         paths += sorted(TESTS_DIRECTORY.glob("known_issues/schedules/*.json"))
     selected_paths = {}
@@ -92,10 +105,18 @@ def main():
     if arguments.skip_intermittent:
         environment["VIEWCAST_INTERMITTENT_SKIP_REASON"] = "--skip-intermittent is set"
 
+    free_core_sets = queue.Queue()
+    for index in range(max(1, len(cores) // CORES_PER_LOAD_CASE)):
+        free_core_sets.put(cores[index * CORES_PER_LOAD_CASE :][:CORES_PER_LOAD_CASE])
+
     def run_timed_case(path):
         start_time = time.monotonic()
-        is_script = path.suffix == ".py"
-        result = run_script(path, environment) if is_script else replay_schedule(path, arguments.build_directory)
+        if path.suffix == ".json":
+            result = replay_schedule(path, arguments.build_directory)
+        elif path.parent.name == "load":
+            result = run_load_script(path, environment, free_core_sets)
+        else:
+            result = run_script(path, environment)
         return path.stem, *result, time.monotonic() - start_time
 
     counts = collections.Counter()
