@@ -248,8 +248,10 @@ void test("three studios record takes, which merge, play and export", async (con
       pageContext.after(() => browser.close());
       const page = await openPage(browser);
       await page.goto(`${url}/?streams=1`);
+      const buttonBox = await page.getByRole("button", { name: "Record" }).boundingBox();
       await page.getByRole("button", { name: "Record" }).click();
       const text = await page.getByText(/^away, far, home: recording \S+\.$/).textContent();
+      assert.deepEqual(await page.getByRole("button", { name: "Stop recording" }).boundingBox(), buttonBox);
       const name = /recording (\S+)\.$/.exec(text ?? "")?.[1] ?? "";
       space.run.signalGateway(await space.findActiveGateway("home"), "SIGKILL");
       await page.getByRole("button", { name: "Stop recording" }).click();

@@ -39,7 +39,7 @@ export class RecordPanel {
 
   constructor() {
     this.#group.append(this.#button, this.#text);
-    getElement("sites").after(this.#group);
+    getElement("show-details").before(this.#group);
     this.#button.onclick = () => this.#sendCue(this.#button.ariaPressed === "true" ? null : makeTakeName());
   }
 
