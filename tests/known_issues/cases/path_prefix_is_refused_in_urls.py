@@ -16,7 +16,7 @@ def check_urls():
     run_viewcast("credential", "issue", "space", "viewer", "nyc/critic", "--expires", "1h")
     link = run_viewcast("credential", "link", "space/credentials/nyc/viewer-critic.pem", URL, check=False)
     with Path("space.toml").open("a") as file:
-        file.write(f'[sites.http]\nsite_urls = ["{URL}"]\n')
+        file.write(f'[sites.http]\nlisten = "127.0.0.1:7480"\nsite_urls = ["{URL}"]\n')
     bundle = run_viewcast("bundle", "space.toml", check=False)
     exit_codes = [link.returncode, bundle.returncode]
     return exit_codes == [0, 0], "the exit codes [0, 0]", f"{exit_codes}: {link.stderr} {bundle.stderr}"
