@@ -185,7 +185,7 @@ bool ReferenceTracker::detect_step(const ReferenceModel& next, bool is_same_sour
   const bool is_correction = std::erase_if(sibling_conflicts_, [&](const auto& entry) {
                                return std::chrono::abs(entry.second.distance) <= entry.second.error + next.error;
                              }) > 0;
-  const bool has_returned = step && extrapolate_earlier(*state_, next.time).is_consistent_with(next);
+  const bool has_returned = step && is_continuous(extrapolate_earlier(*state_, next.time), next);
   if (has_returned) last_jump_ = {};
   if (is_correction || has_returned) {
     step.reset();

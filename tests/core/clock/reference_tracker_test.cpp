@@ -127,6 +127,20 @@ TEST_F(ReferenceTrackerTest, StepIsBridgedUntilTheSourceReturns) {
   EXPECT_EQ(get_reference().state, ReferenceState::kTracking);
 }
 
+TEST_F(ReferenceTrackerTest, StepInTwoJumpsIsCoveredLikeOneJump) {
+  source_bound_ = 5ms;
+  source_error_ = 0ms;
+  run_tracker(10s);
+  source_error_ = -150ms;
+  run_tracker(4s);
+  source_error_ = -9ms;
+  run_tracker(10s);
+  EXPECT_TRUE(is_true(get_reference()));
+  source_error_ = 0ms;
+  run_tracker(1s);
+  EXPECT_EQ(get_reference().state, ReferenceState::kTracking);
+}
+
 TEST_F(ReferenceTrackerTest, StepThatThePacketsPreferIsCoveredAtOnceAndAcceptedAfterTheHoldover) {
   verdict_if_true_ = ReferenceVerdict::kConfirmed;
   evidence_.is_later_nearer = true;
