@@ -10,11 +10,11 @@
 
 namespace viewcast {
 
-// The defaults are this build's. Release 0.1.0 speaks version 1, and releases 0.2.0 to 0.4.0 version 2.
+// The defaults are this build's. Release 0.1.0 speaks version 1, 0.2.0 to 0.4.0 version 2, and 0.5.0 version 3.
 struct ProtocolSupport {
-  uint32_t min_version = 3;
-  uint32_t max_version = 3;
-  uint64_t capabilities = 0;  // One bit for each optional feature. Version 3 has none yet.
+  uint32_t min_version = 4;
+  uint32_t max_version = 4;
+  uint64_t capabilities = 0;  // One bit for each optional feature. Version 4 has none yet.
 
   bool operator==(const ProtocolSupport&) const = default;
   static auto tie_fields(auto& self) { return std::tie(self.min_version, self.max_version, self.capabilities); }
