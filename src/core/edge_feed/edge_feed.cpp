@@ -321,6 +321,14 @@ bool EdgeFeed::is_sent(PeerId peer, TrackId track) const {
   return stream != streams.end() && track.layer < stream->second.sent_layer_count;
 }
 
+std::vector<TrackId> EdgeFeed::list_sent_tracks(PeerId peer) const {
+  std::vector<TrackId> tracks;
+  for (const auto& [id, stream] : children_.at(peer).streams) {
+    for (uint8_t layer = 0; layer < stream.sent_layer_count; ++layer) tracks.push_back(make_track_id(id, layer));
+  }
+  return tracks;
+}
+
 TimePoint EdgeFeed::get_joint_keyframe_time(PeerId peer, StreamId stream) const {
   return children_.at(peer).streams.at(stream).joint_keyframe_time;
 }

@@ -69,6 +69,7 @@ class EdgeFeed {
   [[nodiscard]] std::vector<EdgeLoad> list_loads() const;
   [[nodiscard]] bool is_fed(PeerId peer) const;
   [[nodiscard]] bool is_sent(PeerId peer, TrackId track) const;
+  [[nodiscard]] std::vector<TrackId> list_sent_tracks(PeerId peer) const;
   // The capture time of the newest frame for `peer` whose sent layers were all key frames, or kDistantPast.
   // Requires is_sent for a layer of `stream`.
   [[nodiscard]] TimePoint get_joint_keyframe_time(PeerId peer, StreamId stream) const;

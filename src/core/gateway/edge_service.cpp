@@ -91,6 +91,21 @@ TimePoint EdgeService::update_edges(TimePoint now) {
   return next_time;
 }
 
+std::vector<EdgeReceiverStatus> EdgeService::list_receivers(
+    const std::map<PeerId, std::set<DataTrackId>>& subscriptions) const {
+  std::vector<EdgeReceiverStatus> receivers;
+  for (const auto& [peer, entry] : context_.peers) {
+    if (!entry.is_edge()) continue;
+    EdgeReceiverStatus receiver{.name = format_member_name(entry.identity),
+                                .uses_uplink = entry.identity.get_site_id() != context_.site,
+                                .tracks = feed_.list_sent_tracks(peer)};
+    if (const auto tracks = subscriptions.find(peer); tracks != subscriptions.end())
+      receiver.data_tracks.assign(tracks->second.begin(), tracks->second.end());
+    if (!receiver.tracks.empty() || !receiver.data_tracks.empty()) receivers.push_back(std::move(receiver));
+  }
+  return receivers;
+}
+
 bool EdgeService::receives_other_site(TimePoint now) const {
   return std::ranges::any_of(context_.peers, [&](const auto& entry) {
     return entry.second.kind == PeerKind::kRemoteGateway &&

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "core/edge_feed/edge_feed.h"
 #include "core/gateway/viewer_service.h"
@@ -30,6 +31,8 @@ class EdgeService : private FeedSource {
   TimePoint update_edges(TimePoint now);
 
   [[nodiscard]] std::vector<EdgeLoad> list_loads() const { return feed_.list_loads(); }
+  [[nodiscard]] std::vector<EdgeReceiverStatus> list_receivers(
+      const std::map<PeerId, std::set<DataTrackId>>& subscriptions) const;
 
  private:
   [[nodiscard]] StreamStatus get_stream_status(TimePoint now, PeerId child, StreamId stream) const override;

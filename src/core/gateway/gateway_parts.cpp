@@ -118,12 +118,13 @@ GatewayStatus collect_status(TimePoint now, const GatewayContext& context, const
                        .address_problems = context.config.address_problems,
                        .uplink_limit = context.config.uplink_limit.value_or(BitRate())};
   std::ranges::copy(parts.browsers.get_statuses(), std::back_inserter(status.viewers));
-  for (ViewerStatus& viewer : status.viewers) {
-    std::erase_if(viewer.data_tracks, [&](const DataTrackId& track) {
+  const auto remove_unsent_tracks = [&](std::vector<DataTrackId>& tracks, bool is_outside) {
+    std::erase_if(tracks, [&](const DataTrackId& track) {
       return !parts.data_tracks.has_route(track) ||
-             (viewer.is_outside && track.site == context.site && context.access->is_track_withheld(track.name));
+             (is_outside && track.site == context.site && context.access->is_track_withheld(track.name));
     });
-  }
+  };
+  for (ViewerStatus& viewer : status.viewers) remove_unsent_tracks(viewer.data_tracks, viewer.is_outside);
   add_absent_sites(status, context.config, parts.membership);
   for (const uint16_t camera_index : context.expected_camera_indexes) add_missing_camera(status, camera_index);
   add_air_state(status, parts.air_switch);
@@ -131,6 +132,8 @@ GatewayStatus collect_status(TimePoint now, const GatewayContext& context, const
   status.revocations = parts.revocations.get_status(status, parts.membership.get_directory());
   if (!context.is_serving()) return status;
   status.edges = parts.edges.list_loads();
+  status.edge_receivers = parts.edges.list_receivers(parts.data_tracks.get_subscribers());
+  for (EdgeReceiverStatus& edge : status.edge_receivers) remove_unsent_tracks(edge.data_tracks, /*is_outside=*/true);
   status.tree_nodes = context.forest->get_tree_nodes();
   for (CameraStatus& camera : status.cameras) {
     camera.is_slow = camera.is_connected && is_slow_camera(camera.publish_delay, status);

@@ -108,6 +108,16 @@ struct ViewerStatus {
   }
 };
 
+// An edge that this gateway feeds. It receives on behalf of all spectators and edges below it.
+struct EdgeReceiverStatus {
+  std::string name;  // "SITE/INDEX".
+  bool uses_uplink = false;
+  std::vector<TrackId> tracks;           // Those that it is sent.
+  std::vector<DataTrackId> data_tracks;  // As in ViewerStatus.
+
+  static auto tie_fields(auto& self) { return std::tie(self.name, self.uses_uplink, self.tracks, self.data_tracks); }
+};
+
 struct CameraStatus {
   uint16_t camera_index = 0;
   bool is_connected = false;
@@ -210,6 +220,7 @@ struct GatewayStatus {
   BitRate uplink_limit;                  // As in GatewayConfig; 0 without one.
   bool refuses_outside_viewers = false;  // AirSwitch withholds a source.
   std::vector<EdgeLoad> edges;           // Those below this gateway, by name.
+  std::vector<EdgeReceiverStatus> edge_receivers;
 
   static auto tie_fields(auto& self) {
     return std::tie(self.site_name, self.gateway_index, self.is_active, self.is_stopping, self.term,
@@ -219,7 +230,7 @@ struct GatewayStatus {
                     self.uplink_condition, self.downlink_condition, self.address_problems, self.departed_site_names,
                     self.unknown_site_names, self.report_age, self.is_off_air, self.remote_silence, self.is_isolated,
                     self.isolation_duration, self.lost_viewer_names, self.host_load, self.on_air_count,
-                    self.is_off_air_since_start, self.uplink_limit, self.refuses_outside_viewers, self.edges);
+                    self.is_off_air_since_start, self.uplink_limit, self.refuses_outside_viewers, self.edges, self.edge_receivers);
   }
 };
 

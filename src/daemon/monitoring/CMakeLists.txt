@@ -6,4 +6,4 @@ viewcast_add_module(monitoring
   DEPENDS viewcast_forwarding viewcast_gateway_context
           viewcast_base viewcast_clock viewcast_gateway viewcast_http viewcast_log viewcast_runtime viewcast_session
           viewcast_viewer viewcast_wire nlohmann_json::nlohmann_json PkgConfig::prometheus
-  TEST_DEPENDS viewcast_scenario viewcast_simulator)
+  TEST_DEPENDS viewcast_scenario viewcast_simulator viewcast_track_workload)

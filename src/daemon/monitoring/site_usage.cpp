@@ -15,6 +15,11 @@ SiteUsage::SiteUsage(const GatewayStatus& gateway) {
   for (const ViewerStatus& viewer : gateway.viewers) {
     if (viewer.is_outside) uplink_rate_ += get_last_hop_rate(viewer);
   }
+  for (const EdgeReceiverStatus& edge : gateway.edge_receivers) {
+    for (const TrackId track : edge.tracks) {
+      if (edge.uses_uplink && track_rates_.contains(track)) uplink_rate_ += track_rates_.at(track);
+    }
+  }
 }
 
 BitRate SiteUsage::get_link_rate(SiteId child) const {

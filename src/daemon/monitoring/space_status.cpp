@@ -22,6 +22,7 @@ void adopt_site_figures(GatewayStatus& standby, GatewayStatus active) {
   standby.tree_nodes = std::move(active.tree_nodes);
   standby.viewers = std::move(active.viewers);
   standby.edges = std::move(active.edges);
+  standby.edge_receivers = std::move(active.edge_receivers);
   standby.cameras = std::move(active.cameras);
   standby.is_off_air = active.is_off_air;
   standby.is_off_air_since_start = active.is_off_air_since_start;

@@ -15,21 +15,32 @@ std::vector<uint16_t> list_watched_cameras(const ViewerStatus& viewer, SiteId so
   return indexes;
 }
 
+std::vector<uint16_t> list_watched_cameras(const EdgeReceiverStatus& edge, SiteId source) {
+  std::vector<uint16_t> indexes;
+  for (const TrackId track : edge.tracks) {
+    if (track.site == source && track.layer == 0) indexes.push_back(track.camera_index);
+  }
+  return indexes;
+}
+
 }  // namespace
 
 std::vector<Watcher> list_watchers(const SpaceStatus& status) {
   const SiteId source = make_site_id(status.gateway.site_name);
   std::vector<Watcher> watchers;
   for (const GatewayStatus* gateway : status.list_gateways()) {
-    for (const ViewerStatus& viewer : gateway->viewers) {
-      Watcher watcher{gateway->site_name, viewer.viewer_name, viewer.is_outside, list_watched_cameras(viewer, source)};
-      const bool is_in_studio = gateway == &status.gateway && !viewer.is_outside;
-      for (const DataTrackId& track : viewer.data_tracks) {
+    const auto add_watcher = [&](const auto& receiver, const std::string& name, bool is_outside) {
+      Watcher watcher{gateway->site_name, name, is_outside, list_watched_cameras(receiver, source)};
+      const bool is_in_studio = gateway == &status.gateway && !is_outside;
+      for (const DataTrackId& track : receiver.data_tracks) {
         if (track.site == source && (is_in_studio || !status.gateway.is_off_air))
           watcher.track_names.push_back(track.name);
       }
       if (!watcher.camera_indexes.empty() || !watcher.track_names.empty()) watchers.push_back(std::move(watcher));
-    }
+    };
+    for (const ViewerStatus& viewer : gateway->viewers) add_watcher(viewer, viewer.viewer_name, viewer.is_outside);
+    for (const EdgeReceiverStatus& edge : gateway->edge_receivers)
+      add_watcher(edge, "audience of edge " + edge.name, /*is_outside=*/true);
   }
   return watchers;
 }
@@ -52,11 +63,12 @@ bool is_camera_sent_out(const GatewayStatus& gateway, const CameraStatus& camera
   const auto has_child = [&](const TreeNodeStatus& node) {
     return node.track.get_stream() == stream && !node.children.empty();
   };
-  const auto is_outside_watcher = [&](const ViewerStatus& viewer) {
-    return viewer.is_outside && std::ranges::count(list_watched_cameras(viewer, stream.site), stream.camera_index) > 0;
+  const auto is_watcher = [&](const auto& receiver) {
+    return std::ranges::count(list_watched_cameras(receiver, stream.site), stream.camera_index) > 0;
   };
+  const auto is_outside_watcher = [&](const ViewerStatus& viewer) { return viewer.is_outside && is_watcher(viewer); };
   return !camera.is_off_air && camera.is_publishing &&
-         (std::ranges::any_of(gateway.tree_nodes, has_child) ||
+         (std::ranges::any_of(gateway.tree_nodes, has_child) || std::ranges::any_of(gateway.edge_receivers, is_watcher) ||
           std::ranges::any_of(gateway.viewers, is_outside_watcher));
 }
 

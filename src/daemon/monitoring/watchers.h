@@ -13,11 +13,13 @@ struct Watcher {
   std::vector<std::string> track_names;
 };
 
-// The viewers of every site that has reported, the own one included.
+// The viewers of every site that has reported, the own one included. Each edge that a gateway feeds is one outside
+// viewer.
 std::vector<Watcher> list_watchers(const SpaceStatus& status);
 // The sites whose viewers list_watchers cannot know.
 std::vector<std::string> list_unreported_sites(const SpaceStatus& status);
-// Whether the camera's frames go to another site or to a viewer outside the studio. It needs no other site's report.
+// Whether the camera's frames go to another site, an edge or a viewer outside the studio. It needs no other site's
+// report.
 bool is_camera_sent_out(const GatewayStatus& gateway, const CameraStatus& camera);
 
 }  // namespace viewcast
