@@ -230,7 +230,8 @@ struct GatewayStatus {
                     self.uplink_condition, self.downlink_condition, self.address_problems, self.departed_site_names,
                     self.unknown_site_names, self.report_age, self.is_off_air, self.remote_silence, self.is_isolated,
                     self.isolation_duration, self.lost_viewer_names, self.host_load, self.on_air_count,
-                    self.is_off_air_since_start, self.uplink_limit, self.refuses_outside_viewers, self.edges, self.edge_receivers);
+                    self.is_off_air_since_start, self.uplink_limit, self.refuses_outside_viewers, self.edges,
+                    self.edge_receivers);
   }
 };
 

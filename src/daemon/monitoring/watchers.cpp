@@ -68,7 +68,8 @@ bool is_camera_sent_out(const GatewayStatus& gateway, const CameraStatus& camera
   };
   const auto is_outside_watcher = [&](const ViewerStatus& viewer) { return viewer.is_outside && is_watcher(viewer); };
   return !camera.is_off_air && camera.is_publishing &&
-         (std::ranges::any_of(gateway.tree_nodes, has_child) || std::ranges::any_of(gateway.edge_receivers, is_watcher) ||
+         (std::ranges::any_of(gateway.tree_nodes, has_child) ||
+          std::ranges::any_of(gateway.edge_receivers, is_watcher) ||
           std::ranges::any_of(gateway.viewers, is_outside_watcher));
 }
 
