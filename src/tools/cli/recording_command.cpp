@@ -11,6 +11,7 @@
 #include "platform/runtime/process_clock.h"
 #include "tools/command_line/client_options.h"
 #include "tools/recording/recording_commands.h"
+#include "tools/takes/take_cue.h"
 
 namespace viewcast {
 namespace {
@@ -121,6 +122,7 @@ recording::ReplayCamera parse_publisher(const std::string& text, const char* opt
 
 const CommandRegistration kReplayRegistration([](CLI::App& application) {
   auto options = std::make_shared<recording::ReplayOptions>();
+  options->is_message_omitted = takes::is_take_message;
   CLI::App* command = application.add_subcommand("replay", "Publish a recording's streams as cameras, or list them");
   command->add_option("file", options->file, "A file from `viewcast record`")->required();
   CLI::Option* gateway =

@@ -6,6 +6,7 @@
 #include <limits>
 #include <optional>
 
+#include "core/base/bytes.h"
 #include "tools/recording/source_report.h"
 #include "viewcast/viewcast.hpp"
 
@@ -43,6 +44,9 @@ struct ReplayOptions {
   std::vector<ReplayCamera> tracks;
   std::vector<double> layer_utilities;  // For streams of this many layers. Those of other streams add equal shares.
   bool is_looping = false;
+  // Selects recorded commands that must not act again. `track_name` is that of the publishing credential, without its
+  // site. May be empty.
+  std::function<bool(std::string_view track_name, ByteSpan payload)> is_message_omitted;
 };
 
 // Starts once every camera is connected, and publishes each recorded instant on one tick of the capture grid.

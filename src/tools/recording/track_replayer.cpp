@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "core/wire/data_messages.h"
+#include "platform/security/credential.h"
 #include "sdk/client/track_inspection.h"
 #include "tools/recording/acknowledgement_wait.h"
 #include "tools/recording/replay_selection.h"
@@ -50,6 +51,8 @@ TrackReplayer::TrackReplayer(const ReplayOptions& options, const ReplayCamera& t
     : name_(find_track_name(options, track.stream_name, summary)),
       connection_(make_connection(options, track.credential_path)),
       declaration_(make_replay_declaration(summary.tracks.at(name_))),
+      is_message_omitted_(options.is_message_omitted),
+      published_name_(Credential::load_file(track.credential_path).get_identity().viewer_name),
       client_(create_client<TrackClient>(connection_, make_options(declaration_))),
       connection_log_(connection_) {}
 
@@ -67,6 +70,7 @@ void TrackReplayer::publish_messages(RecordingReader& reader, ReplayTimeline& ti
   uint64_t recorded_time_ns = 0;
   for (auto message = reader.read_frame(); message && !is_stopped; message = reader.read_frame()) {
     if (!message->track || message->stream_name != name_) continue;
+    if (is_message_omitted_ && is_message_omitted_(published_name_, message->payload)) continue;
     set_format(message->track->format);
     recorded_time_ns = std::max(recorded_time_ns, message->instant_time_ns);
     for (int rejection_count = 0; !is_stopped;) {

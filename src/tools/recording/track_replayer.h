@@ -32,6 +32,8 @@ class TrackReplayer {
   std::string name_;
   ConnectionOptions connection_;
   TrackDeclaration declaration_;
+  std::function<bool(std::string_view track_name, ByteSpan payload)> is_message_omitted_;
+  std::string published_name_;  // Without its site.
   TrackClient client_;
   ConnectionLog connection_log_;
   uint64_t earlier_unacknowledged_count_ = 0;  // Of the clients for earlier formats.

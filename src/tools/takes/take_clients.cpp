@@ -17,10 +17,10 @@ std::string check_track_credential(const std::string& credential_path, std::stri
   return identity.site_name;
 }
 
-TrackClient create_publisher(const TakeConnection& connection) {
+TrackClient create_publisher(const TakeConnection& connection, uint32_t bits_per_second) {
   return create_client<TrackClient>(
       {connection.viewer.gateway_addresses, connection.track_credential_path},
-      viewcast_track_client_options{.format = "json", .bits_per_second = 16'000, .messages_per_second = 5});
+      viewcast_track_client_options{.format = "json", .bits_per_second = bits_per_second, .messages_per_second = 10});
 }
 
 TrackClient create_subscriber(const ConnectionOptions& viewer, std::span<const char* const> track_names) {
@@ -38,6 +38,12 @@ TrackClient create_subscriber(const ConnectionOptions& viewer, std::span<const c
 
 TakeMessage parse_take_message(const viewcast_track_message& message) {
   return parse_take_message({static_cast<const uint8_t*>(message.payload), message.payload_size});
+}
+
+bool StatusFilter::accept_status(const viewcast_track_message& track_message, const TakeMessage& message) {
+  const bool follows_private_status = private_track_names_.erase(track_message.track) > 0;
+  if (message.is_private) private_track_names_.emplace(track_message.track);
+  return message.status && (message.is_private || !follows_private_status);
 }
 
 std::string describe_status(const PartStatus& status) {

@@ -1,8 +1,10 @@
 // The messages that start and stop takes, as JSON.
 //
-// A cue states the whole state of the space: {"take": "NAME"} or {"take": null}. The latest cue wins. Each recorder
-// repeats the latest that it knows, with its age, in its status. A recorder that has missed a cue or has restarted
-// therefore follows the others, and no two clocks need to agree.
+// A command states the whole state of the space: {"take": "NAME"} or {"take": null}. A recorder's status has the latest
+// command that it knows, with that command's "version", and its "part". take_state.h describes how those converge.
+//
+// What follows from a command that was given off the air is in a second status, with "is_private": true and without a
+// version. Only the recorder's own studio gets it. It directly precedes the public status, and replaces that one there.
 #pragma once
 
 #include <array>
@@ -27,36 +29,49 @@ std::string make_take_name(std::string_view label);
 // An empty take_name stops the take.
 std::string format_take_cue(const std::optional<std::string>& take_name);
 
+// The message that carried a command.
+struct CommandId {
+  std::string track_name;  // SITE/NAME
+  uint64_t epoch = 0;
+  uint64_t sequence = 0;
+
+  [[nodiscard]] bool has_same_publisher(const CommandId& other) const {
+    return track_name == other.track_name && epoch == other.epoch;
+  }
+  auto operator<=>(const CommandId&) const = default;
+};
+
+struct CueVersion {
+  // Of each number. A double holds it exactly.
+  static constexpr uint64_t kMaxValue = 1'000'000'000'000'000;
+
+  CommandId id;
+  uint64_t counter = 1;
+  Duration age{};  // Of the command, at the capture time of the status.
+  Duration age_error{};
+  bool is_restored = false;  // The age spans a restart, and is too low if the wall clock was set back meanwhile.
+};
+
 struct TakeCue {
   std::optional<std::string> take_name;  // Satisfies is_valid_name.
-  std::optional<Duration> age;           // Of a cue that a recorder repeats, at the message's capture time.
+  std::optional<CueVersion> version;     // Only in a recorder's public status.
 };
 
 struct TakeMessage {
   std::optional<TakeCue> cue;
   std::optional<PartStatus> status;
+  bool is_private = false;
 };
+
+nlohmann::json format_cue_fields(const TakeCue& cue);
+// Throws InputError.
+TakeCue read_cue_fields(const JsonField& root);
 
 // Shortens the texts and omits sites, so that the result fits a track's message.
 std::string format_take_message(const TakeMessage& message);
-// Both fields are empty for any other payload.
+// The result is empty for any other payload.
 TakeMessage parse_take_message(ByteSpan payload);
-
-// The latest cue that a recorder knows.
-class CueRegister {
- public:
-  // The estimates of one cue's time differ by less than this among the recorders.
-  static constexpr Duration kMaxTimeError = 1s;
-
-  void merge_cue(TimePoint capture_time, const TakeCue& cue);
-  [[nodiscard]] std::optional<TakeCue> make_cue(TimePoint now) const;
-  [[nodiscard]] const std::optional<std::string>& get_take_name() const { return take_name_; }
-  // kDistantPast before the first cue.
-  [[nodiscard]] TimePoint get_cue_time() const { return cue_time_; }
-
- private:
-  std::optional<std::string> take_name_;
-  TimePoint cue_time_ = kDistantPast;
-};
+// Whether recorders would act on `payload`, on a track of that name without its site.
+bool is_take_message(std::string_view track_name, ByteSpan payload);
 
 }  // namespace viewcast::takes

@@ -23,7 +23,7 @@ TEST(TakeCueTest, OnlyAValidNameOrNullIsACue) {
   EXPECT_EQ(parse_text(format_take_cue("run")).cue.value().take_name, "run");
   EXPECT_EQ(parse_text(format_take_cue(std::nullopt)).cue.value().take_name, std::nullopt);
   for (const char* text :
-       {"", "/osc/address", "[]", "{}", R"({"take":7})", R"({"take":"../up"})", R"({"take":"a","age_us":-1})"})
+       {"", "/osc/address", "[]", "{}", R"({"take":7})", R"({"take":"../up"})", R"({"take":"a","version":{}})"})
     EXPECT_FALSE(parse_text(text).cue) << text;
 }
 
@@ -37,24 +37,13 @@ TEST(TakeCueTest, TheLargestStatusFitsAMessageAndLosesItsControlCharacters) {
   EXPECT_EQ(parse_text(text).status.value().problem, "?[2J?");
 }
 
-TEST(CueRegisterTest, ARestartedRecorderFollowsAnotherAndALateCueChangesNothing) {
-  CueRegister running;
-  CueRegister restarted;
-  EXPECT_FALSE(restarted.make_cue(TimePoint(100s)));
-  running.merge_cue(TimePoint(10s), {.take_name = "run"});
-  restarted.merge_cue(TimePoint(500s), running.make_cue(TimePoint(30s)).value());
-  EXPECT_EQ(restarted.get_take_name(), "run");
-  EXPECT_EQ(restarted.get_cue_time(), TimePoint(480s));
-  restarted.merge_cue(TimePoint(479s), {});
-  EXPECT_EQ(restarted.get_take_name(), "run");
-}
-
-TEST(CueRegisterTest, ARepeatedStartWithATimeErrorDoesNotUndoAnImmediateStop) {
-  CueRegister cues;
-  cues.merge_cue(TimePoint(10s), {.take_name = "run"});
-  cues.merge_cue(TimePoint(10'010ms), {});
-  cues.merge_cue(TimePoint(11s), {.take_name = "run", .age = 900ms});
-  EXPECT_EQ(cues.get_take_name(), std::nullopt);
+TEST(TakeCueTest, OnlyACommandOrStatusOnAControlTrackIsATakeMessage) {
+  const std::string text = format_take_cue(std::nullopt);
+  const ByteVector payload(text.begin(), text.end());
+  for (const char* name : {"cues", "take", "page-take", "recorder"})
+    EXPECT_TRUE(is_take_message(name, payload)) << name;
+  EXPECT_FALSE(is_take_message("slate", payload));
+  EXPECT_FALSE(is_take_message("cues", ByteVector{'/', 'g', 'o', 0}));
 }
 
 }  // namespace
