@@ -414,6 +414,19 @@ void Edge::set_parents(TimePoint now, std::vector<EdgeParentConfig> parents) {
   if (self.phase_ != Implementation::Phase::kStopped) self.parents_.set_parents(now, self.config_.parents);
 }
 
+void Edge::set_viewer_sites(TimePoint now, std::vector<std::string> site_names) {
+  Implementation& self = *implementation_;
+  self.config_.viewer_site_names = std::move(site_names);
+  for (const auto& [peer, role] : std::map(self.peers_)) {  // A disconnection erases its entry.
+    if (!self.is_authorized(self.transport_.get_session_table().get_credential(peer).identity))
+      self.transport_.disconnect_peer(now, peer);
+  }
+}
+
+void Edge::update_revocation_list(TimePoint now, ByteSpan signed_list) {
+  implementation_->receive_revocations(now, Topic::kRevocationList, signed_list);
+}
+
 void Edge::set_wall_time(std::chrono::sys_seconds time) {
   implementation_->viewers_.set_wall_time(time);
 }

@@ -38,6 +38,10 @@ class Edge final : public Endpoint {
 
   // For a reloaded file, or a host name with new addresses.
   void set_parents(TimePoint now, std::vector<EdgeParentConfig> parents);
+  // Replaces EdgeConfig::viewer_site_names, and disconnects the viewers of a site that site_names no longer has.
+  void set_viewer_sites(TimePoint now, std::vector<std::string> site_names);
+  // For a list from the host's file. A new list is passed on and confirmed like one from a parent.
+  void update_revocation_list(TimePoint now, ByteSpan signed_list);
   // Call it about every second. Until the first call, every native viewer's credential with an expiry counts as
   // expired.
   void set_wall_time(std::chrono::sys_seconds time);

@@ -38,8 +38,7 @@ Duration read_thread_cpu_time() {
 }
 
 EdgeConfig make_edge_config(const EdgeFile& file, const UdpHost& host) {
-  return {.viewer_site_names = file.viewer_site_names,
-          .deadline = file.audience.deadline.value_or(kDefaultAudienceDeadline),
+  return {.deadline = file.audience.deadline.value_or(kDefaultAudienceDeadline),
           .uplink_capacity = file.capacity.uplink_capacity,
           .downlink_capacity = file.capacity.downlink_capacity,
           .has_host_last_hops = file.http.has_value(),
@@ -157,7 +156,8 @@ class HostedEdge final : public Endpoint {
   }
 
   void apply_settings(TimePoint now, const EdgeSettings& settings) {
-    if (!settings.revocation_list.empty()) security_->update_revocation_list(settings.revocation_list);
+    if (!settings.revocation_list.empty()) edge_.update_revocation_list(now, settings.revocation_list);
+    edge_.set_viewer_sites(now, settings.file.viewer_site_names);
     parents_ = settings.file.parents;
     has_other_edge_ = settings.web && settings.web->site_urls.size() > 1;
     address_tracker_.set_texts(list_address_texts({.peers = parents_}));

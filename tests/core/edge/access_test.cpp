@@ -191,6 +191,33 @@ TEST_P(EdgeAccessTest, RevocationsReachAnEdgesViewersAndEndAnEdge) {
   EXPECT_THAT(edge_->edge.get_status(edge_->get_time()).parent_error, testing::HasSubstr("revoked"));
 }
 
+TEST_P(EdgeAccessTest, AListFromTheHostIsPassedOnAndConfirmed) {
+  const Identity revoked{Role::kViewer, "eu", 0, "guest"};
+  ScriptedPeer& viewer = connect_to_edge({Role::kViewer, "eu", 0, "screen"});
+  ScriptedPeer& child = connect_to_edge(make_edge_identity(5));
+  child.transport.set_heartbeat_interval(child.gateway, kEdgeHeartbeatInterval);
+  const ByteVector list = make_simulated_revocation_list(1, std::array{get_simulated_serial(revoked)});
+  edge_->edge.update_revocation_list(edge_->get_time(), list);
+  run_for(200ms);
+  EXPECT_EQ(viewer.messages[Topic::kRevocationList], list);
+  EXPECT_EQ(child.messages[Topic::kRevocationList], list);
+  gateways_[0]->gateway.update_revocation_list(gateways_[0]->get_time(), list);
+  run_for(1s);
+  EXPECT_THAT(gateways_[0]->gateway.get_status(gateways_[0]->get_time()).revocations.unconfirmed_members,
+              testing::Not(testing::Contains("edge eu/0")));
+}
+
+TEST_P(EdgeAccessTest, NewViewerSitesApplyToNewAndConnectedViewers) {
+  edge_->edge.set_viewer_sites(edge_->get_time(), {"us"});
+  ScriptedPeer& own = connect_to_edge({Role::kViewer, "eu", 0, "screen"});
+  ScriptedPeer& removed = connect_to_edge({Role::kViewer, "us", 0, "screen"});
+  ASSERT_NE(removed.gateway, PeerId::kNone);
+  edge_->edge.set_viewer_sites(edge_->get_time(), {"asia"});
+  EXPECT_NE(connect_to_edge({Role::kViewer, "asia", 0, "screen"}).gateway, PeerId::kNone);
+  EXPECT_EQ(removed.gateway, PeerId::kNone);
+  EXPECT_NE(own.gateway, PeerId::kNone);
+}
+
 // Sets each state, with up to `max_change_count` random bytes replaced.
 void send_mutated_states(ScriptedPeer& peer, const std::map<Topic, ByteVector>& states, Random& random,
                          size_t max_change_count) {
