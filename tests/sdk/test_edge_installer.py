@@ -1,13 +1,20 @@
-"""viewcast-install-edge-bundle on a relocated machine. The mock of systemctl only records its arguments."""
+"""viewcast-install-edge-bundle on a relocated machine. The mock of systemctl runs a real edge."""
 
+import contextlib
+import fcntl
 import os
+import re
 import shutil
+import signal
 import subprocess
 import tempfile
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from support import EXECUTABLE, SOURCE_DIRECTORY, run_program
+
+from viewcast_tools.local_site import wait_until
 
 SPACE_FILE = """audience = { origins = ["hub"], public = true }
 [[sites]]
@@ -21,9 +28,24 @@ name = "eu"
 edges = ["127.0.0.1:7500"]
 uplink_mbps = 1000
 """
+TICKET_KEYS = 'show = "gala", ticket_keys = ["shop.pub"], revoked_tickets = "revoked.txt"'
 MOCKS = """
-systemctl() { echo "$1" >>../calls; [ "$1" != show ] || echo 1; }
+systemctl() {
+  echo "$1" >>../calls
+  case $1 in
+    is-active) [ -f ../pid ] ;;
+    show) cat ../pid ;;
+    reload) viewcast edge edge.toml --check --reload-pid "$(cat ../pid)" ;;
+    restart)
+      [ ! -f ../pid ] || kill -KILL "$(cat ../pid)"
+      rm -f ../log
+      viewcast edge ../link/edge.toml >../log 2>&1 &
+      echo $! >../pid
+      until grep -qs listens ../log; do kill -0 $! && env sleep 0.02 || return; done ;;
+  esac
+}
 sleep() { :; }
+flock() { echo flock >../lock-attempt; command flock "$@"; }
 """
 
 
@@ -32,12 +54,29 @@ class EdgeInstallerTest(unittest.TestCase):
         self.root = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.bundle = self.root / "bundles/edges/eu-edge-0"
         (self.root / "etc").mkdir()
+        (self.root / "link").symlink_to("etc")
         self.write_bundles(SPACE_FILE)
+        self.addCleanup(self.stop_edge)
         self.assertEqual(self.install_bundle().stdout, b"started\n")
+
+    def stop_edge(self):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            os.kill(int((self.root / "pid").read_text()), signal.SIGKILL)
 
     def write_bundles(self, text):
         (self.root / "space.toml").write_text(text)
         run_program(EXECUTABLE, "bundle", "space.toml", cwd=self.root)
+        path = self.bundle / "edge.toml"
+        path.write_text(re.sub("listen = .*", 'listen = "127.0.0.1:0"', path.read_text()))
+
+    def create_key(self, name):
+        curve = ["-algorithm", "EC", "-pkeyopt", "ec_paramgen_curve:P-256"]
+        run_program("openssl", "genpkey", *curve, "-out", f"{name}.key", cwd=self.root)
+        run_program("openssl", "pkey", "-in", f"{name}.key", "-pubout", "-out", f"{name}.pub", cwd=self.root)
+
+    def write_ticket_bundles(self, revoked_text="", key_name="shop"):
+        (self.root / "revoked.txt").write_text(revoked_text, encoding="utf-8")
+        self.write_bundles(SPACE_FILE.replace("public = true", TICKET_KEYS.replace("shop", key_name)))
 
     def install_bundle(self):
         (self.root / "calls").write_text("")
@@ -45,7 +84,8 @@ class EdgeInstallerTest(unittest.TestCase):
         script = (SOURCE_DIRECTORY / "packaging/viewcast-install-edge-bundle").read_text()
         script = MOCKS + script.replace("/etc/viewcast-edge", str(self.root / "etc"))
         environment = {**os.environ, "PATH": f"{EXECUTABLE.parent}:{os.environ['PATH']}"}
-        return subprocess.run(["sh", "-c", script], env=environment, input=archive, capture_output=True, check=False)
+        arguments = ["sh", "-c", script, "viewcast-install-edge-bundle"]
+        return subprocess.run(arguments, env=environment, input=archive, capture_output=True, check=False)
 
     def test_another_edge_needs_only_a_reload(self):
         self.write_bundles(SPACE_FILE.replace(':7500"', ':7500", "127.0.0.1:7501"'))
@@ -64,18 +104,62 @@ class EdgeInstallerTest(unittest.TestCase):
     def test_an_older_bundle_takes_no_revocation_or_restriction_back(self):
         public_bundle = shutil.copytree(self.bundle, self.root / "public")
         os.utime(public_bundle / "edge.toml", (1, 1))
-        curve = ["-algorithm", "EC", "-pkeyopt", "ec_paramgen_curve:P-256"]
-        run_program("openssl", "genpkey", *curve, "-out", "shop.key", cwd=self.root)
-        run_program("openssl", "pkey", "-in", "shop.key", "-pubout", "-out", "shop.pub", cwd=self.root)
-        tickets = 'show = "gala", ticket_keys = ["shop.pub"], revoked_tickets = "revoked.txt"'
+        self.create_key("shop")
         for revoked_text in ("seat-1\nseat-2", "\ufeffseat-3\n", ""):
-            (self.root / "revoked.txt").write_text(revoked_text, encoding="utf-8")
-            self.write_bundles(SPACE_FILE.replace("public = true", tickets))
+            self.write_ticket_bundles(revoked_text)
             self.assertEqual(self.install_bundle().stdout, b"reloaded\n")
         self.assertEqual((self.root / "etc/revoked-tickets.txt").read_text(), "seat-1\nseat-2\nseat-3\n")
         self.bundle = public_bundle
         self.assertIn(b"edge.toml is older", self.install_bundle().stderr)
         self.assertIn("public = false", (self.root / "etc/edge.toml").read_text())
+
+    def test_the_running_settings_decide_on_a_restart_and_not_the_installed_file(self):
+        self.write_bundles(SPACE_FILE + "max_viewers = 100\n")
+        shutil.copy2(self.bundle / "edge.toml", self.root / "etc")
+        result = self.install_bundle()
+        self.assertEqual((result.stdout, result.stderr), (b"started\n", b""))
+
+    def test_an_unconfirmed_reload_becomes_a_restart(self):
+        os.kill(int((self.root / "pid").read_text()), signal.SIGSTOP)
+        self.assertEqual(self.install_bundle().stdout, b"started\n")
+
+    def test_a_file_that_only_the_running_edge_refuses_causes_no_restart(self):
+        # The edge reads its file through a link that is then removed, which acts like a missing permission.
+        (self.root / "link").unlink()
+        result = self.install_bundle()
+        self.assertEqual(result.returncode, 1)
+        self.assertIn(b"the reload was refused", result.stderr)
+        self.assertNotIn("restart", (self.root / "calls").read_text())
+
+    def test_an_installer_waits_for_another_and_keeps_its_revocations(self):
+        self.create_key("shop")
+        self.write_ticket_bundles("seat-2\n")
+        (self.root / "lock-attempt").unlink()
+        descriptor = os.open(self.root / "etc", os.O_RDONLY)
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        with ThreadPoolExecutor() as executor:
+            installation = executor.submit(self.install_bundle)
+            try:
+                wait_until((self.root / "lock-attempt").exists, lambda: "the installer takes no lock")
+                self.assertFalse((self.root / "etc/revoked-tickets.txt").exists())
+                (self.root / "etc/revoked-tickets.txt").write_text("seat-1\n")
+            finally:
+                os.close(descriptor)
+        self.assertEqual(installation.result().stdout, b"reloaded\n")
+        self.assertEqual((self.root / "etc/revoked-tickets.txt").read_text(), "seat-1\nseat-2\n")
+
+    def test_a_withdrawn_key_does_not_return_with_a_newly_written_bundle(self):
+        for key_name in ("shop", "other"):
+            self.create_key(key_name)
+            self.write_ticket_bundles(key_name=key_name)
+            self.assertEqual(self.install_bundle().stdout, b"reloaded\n")
+        self.write_ticket_bundles(key_name="shop")
+        result = self.install_bundle()
+        self.assertEqual(result.returncode, 2)
+        self.assertIn(b"withdrawn ticket key", result.stderr)
+        self.assertEqual((self.root / "etc/ticket-key-0.pem").read_text(), (self.root / "other.pub").read_text())
+        (self.root / "etc/withdrawn-ticket-keys").write_text("")
+        self.assertEqual(self.install_bundle().stdout, b"reloaded\n")
 
     def test_an_invalid_bundle_changes_nothing(self):
         installed_text = (self.root / "etc/edge.toml").read_text()

@@ -16,7 +16,10 @@ downlink_mbps = 200
 serves_browsers = true
 """
 MOCKS = """
-systemctl() { echo "systemctl $1" >>../../calls; [ "$1" != show ] || echo 1; }
+systemctl() {
+  echo "systemctl $1" >>../../calls
+  case $1 in show) echo 1 ;; is-active) grep -q restart ../../calls ;; esac
+}
 sync() { echo "sync $*" >>../../calls; }
 sleep() { :; }
 """
@@ -61,9 +64,27 @@ class InstallerTest(unittest.TestCase):
         self.assertEqual(self.install_bundle().returncode, 0)
         self.assertEqual((self.configuration_directory / "tls/gateway 0.crt").read_text(), "certificate")
 
-    def test_an_unconfirmed_reload_becomes_a_restart(self):
-        self.assertEqual(self.install_bundle().stdout, b"started\n")
-        self.assertIn("systemctl reload\nsystemctl restart\n", (self.root / "calls").read_text())
+    def test_a_file_that_only_the_new_bundle_names_causes_no_message(self):
+        (self.bundle / "token").rename(self.bundle / "second-token")
+        (self.bundle / "second-token").write_text("0123456789abcdef")
+        (self.bundle / "second-token").chmod(0o600)
+        with (self.bundle / "gateway.toml").open("a") as file:
+            file.write('token_file = "second-token"\n')
+        result = self.install_bundle()
+        self.assertEqual((result.returncode, result.stderr), (0, b""))
+
+    def test_an_older_bundle_restores_no_earlier_setting(self):
+        path = self.bundle / "gateway.toml"
+        installed_path = self.configuration_directory / "gateway.toml"
+        installed_path.write_text(path.read_text() + "# An edit on the machine prevents no installation.\n")
+        os.utime(installed_path, (2**32, 2**32))
+        self.assertEqual(self.install_bundle().returncode, 0)
+        path.write_text(path.read_text().replace("starts_off_air = true", "starts_off_air = false"))
+        os.utime(path, (1, 1))
+        result = self.install_bundle()
+        self.assertEqual(result.returncode, 2)
+        self.assertIn(b"gateway.toml is older", result.stderr)
+        self.assertIn("starts_off_air = true", installed_path.read_text())
 
     def test_only_a_new_token_replaces_the_installed_one(self):
         token_path = self.configuration_directory / "token"

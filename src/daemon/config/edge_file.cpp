@@ -7,6 +7,7 @@
 #include "core/base/error.h"
 #include "daemon/config/toml_writer.h"
 #include "platform/files/read_file.h"
+#include "platform/runtime/reload_request.h"
 
 namespace viewcast {
 namespace {
@@ -103,7 +104,7 @@ void check_reload(const EdgeFile& running_file, const EdgeFile& new_file) {
     return file.http ? std::optional(std::pair(file.http->listen_address, file.http->tls_certificate_file.empty()))
                      : std::nullopt;
   });
-  if (!keys.empty()) throw InputError(fmt::format("a change of {} needs a restart", fmt::join(keys, ", ")));
+  if (!keys.empty()) throw RestartRequiredError(fmt::format("a change of {} needs a restart", fmt::join(keys, ", ")));
 }
 
 std::string format_edge_file(const EdgeFile& file) {

@@ -8,6 +8,7 @@
 #include "daemon/config/config_tables.h"
 #include "platform/files/read_file.h"
 #include "platform/runtime/address_text.h"
+#include "platform/runtime/reload_request.h"
 
 namespace viewcast {
 namespace {
@@ -100,7 +101,7 @@ void check_reload(const GatewayFile& running_file, const GatewayFile& new_file) 
   compare_values("space.policy", running.policy, new_file.gateway.policy);
   compare_values("[time]", running_file.time, new_file.time);
   compare_values("[http]", running_file.http, new_file.http);
-  if (!keys.empty()) throw InputError(fmt::format("a change of {} needs a restart", fmt::join(keys, ", ")));
+  if (!keys.empty()) throw RestartRequiredError(fmt::format("a change of {} needs a restart", fmt::join(keys, ", ")));
 }
 
 }  // namespace viewcast

@@ -122,10 +122,10 @@ class HostedEdge final : public Endpoint {
                                                 to_seconds(now - std::exchange(maintenance_time_, now)));
     edge_.record_cpu_load(now, busy_share);
     edge_.set_wall_time(read_wall_time());
-    if (const std::optional<EdgeSettings> settings = reloader_.poll_settings()) {
-      apply_settings(now, *settings);
+    reloader_.poll_reload([&](const EdgeSettings& settings) {
+      apply_settings(now, settings);
       write_log(now, "reloaded");
-    }
+    });
     if (address_tracker_.poll_changes(now)) update_parents(now);
     EdgeReport report{security_->get_identity(), now - start_time_, edge_.get_status(now), busy_share};
     if (web_service_) web_service_->publish_report(report);

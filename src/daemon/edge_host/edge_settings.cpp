@@ -66,24 +66,26 @@ EdgeReloader::EdgeReloader(std::filesystem::path file_path, const EdgeSettings& 
       running_file_(settings.file),
       running_serial_(settings.credential.get_serial()) {}
 
-std::optional<EdgeSettings> EdgeReloader::poll_settings() {
-  if (!reload_.valid()) {
-    if (std::exchange(is_reload_requested_, false))
-      reload_ = std::async(std::launch::async, load_edge_settings, file_path_);
-    return std::nullopt;
+void EdgeReloader::poll_reload(const std::function<void(const EdgeSettings&)>& apply_settings) {
+  if (!reload_.valid() && std::exchange(is_reload_requested_, false)) {
+    reply_.connect_to_requester();
+    reload_ = std::async(std::launch::async, load_edge_settings, file_path_);
   }
-  if (reload_.wait_for(0s) != std::future_status::ready) return std::nullopt;
+  if (!reload_.valid() || reload_.wait_for(0s) != std::future_status::ready) return;
+  std::optional<EdgeSettings> settings;
   try {
-    EdgeSettings settings = reload_.get();
-    check_reload(running_file_, settings.file);
-    if (settings.credential.get_serial() != running_serial_) {
-      throw InputError(fmt::format("the new credential in {} needs a restart", settings.file.credential_file.string()));
+    settings.emplace(reload_.get());
+    check_reload(running_file_, settings->file);
+    if (settings->credential.get_serial() != running_serial_) {
+      throw RestartRequiredError(
+          fmt::format("the new credential in {} needs a restart", settings->file.credential_file.string()));
     }
-    return settings;
   } catch (const std::exception& error) {
     write_log_line("warning: the reload failed, and the previous settings stay in use: {}", error.what());
-    return std::nullopt;
+    return reply_.send_refusal(error);
   }
+  apply_settings(*settings);
+  reply_.send_confirmation();
 }
 
 }  // namespace viewcast

@@ -5,6 +5,7 @@
 
 #include "daemon/config/edge_file.h"
 #include "daemon/gateway_web/web_settings.h"
+#include "platform/runtime/reload_request.h"
 #include "platform/tickets/ticket_gate.h"
 
 namespace viewcast {
@@ -26,8 +27,9 @@ class EdgeReloader {
   EdgeReloader(std::filesystem::path file_path, const EdgeSettings& settings);
 
   void request_reload() { is_reload_requested_ = true; }
-  // Never blocks. Starts a requested reload, and returns the settings of one that has succeeded. It logs a failure.
-  std::optional<EdgeSettings> poll_settings();
+  // Never blocks. Starts a requested reload, and passes the settings of one that has succeeded to apply_settings. It
+  // logs a failure, and replies to the reload's requester.
+  void poll_reload(const std::function<void(const EdgeSettings&)>& apply_settings);
 
  private:
   std::filesystem::path file_path_;
@@ -35,6 +37,7 @@ class EdgeReloader {
   CredentialSerial running_serial_;
   bool is_reload_requested_ = false;
   std::future<EdgeSettings> reload_;
+  ReloadReply reply_;  // For reload_.
 };
 
 }  // namespace viewcast

@@ -30,6 +30,7 @@ bool ConfigFollower::wait_for_changes(TimePoint now, Duration timeout) {
 bool ConfigFollower::poll_reload() {
   try {
     if (!loading_file_.valid() && std::exchange(is_reload_requested_, false)) {
+      reply_.connect_to_requester();
       loading_file_ = std::async(std::launch::async, [path = path_, running_file = file_, load_files = load_files_] {
         const GatewayFile file = load_gateway_file(path);
         check_reload(running_file, file);
@@ -44,10 +45,12 @@ bool ConfigFollower::poll_reload() {
     file_ = std::move(file);
   } catch (const std::runtime_error& error) {
     log_lines_.push_back(fmt::format("reload refused, and the previous settings stay in force: {}", error.what()));
+    reply_.send_refusal(error);
     return false;
   }
   tracker_.set_texts(list_address_texts(file_.addresses));
   log_lines_.push_back("reloaded " + path_.string());
+  reply_.send_confirmation();
   return true;
 }
 

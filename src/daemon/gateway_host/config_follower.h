@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "daemon/config/gateway_file.h"
+#include "platform/runtime/reload_request.h"
 
 namespace viewcast {
 
@@ -42,6 +43,7 @@ class ConfigFollower {
   bool is_reload_requested_ = false;
   FileLoader load_files_ = [](const GatewayFile& /*file*/) { return [] {}; };
   std::future<std::pair<GatewayFile, std::function<void()>>> loading_file_;
+  ReloadReply reply_;  // For loading_file_.
   std::vector<std::string> log_lines_;
 };
 

@@ -20,6 +20,7 @@
 #include "daemon/gateway_web/gateway_web_service.h"
 #include "daemon/monitoring/air_response.h"
 #include "daemon/monitoring/status_recorder.h"
+#include "platform/files/read_file.h"
 #include "platform/files/signal_block.h"
 #include "platform/files/write_file.h"
 #include "platform/log/log.h"
@@ -63,18 +64,22 @@ auto call_with_file_name(const std::filesystem::path& path, const auto& function
   }
 }
 
-// Only the returned function uses web_service, on the gateway's thread.
+// Only the returned function uses web_service and gateway, on the gateway's thread.
 std::function<void()> reload_named_files(const GatewayFile& file, const std::filesystem::path& path,
-                                         CredentialSerial running_serial,
-                                         std::optional<GatewayWebService>& web_service) {
+                                         CredentialSerial running_serial, std::optional<GatewayWebService>& web_service,
+                                         Gateway& gateway) {
   const Credential credential = load_credential(file, path);
   if (credential.get_serial() != running_serial) {
-    throw InputError(fmt::format("the new credential in {} needs a restart", file.credential_file.string()));
+    throw RestartRequiredError(fmt::format("the new credential in {} needs a restart", file.credential_file.string()));
   }
   WebSettings settings = file.http ? load_web_settings(*file.http) : WebSettings{};
   // A revoked credential passes, so that it cannot block the withdrawal of a token.
   if (settings.viewer_credential) check_viewer_site(path, credential, *settings.viewer_credential);
-  return [&web_service, settings = std::move(settings)] {
+  // RevocationWorker polls this file too, but the list must be in force when the reload is confirmed.
+  const std::filesystem::path list_path = path.parent_path() / "revocations.crl";
+  const std::string list = std::filesystem::exists(list_path) ? read_file(list_path, kMaxRevocationListSize) : "";
+  return [&web_service, &gateway, settings = std::move(settings), list = ByteVector(list.begin(), list.end())] {
+    if (!list.empty()) gateway.update_revocation_list(read_process_clock(), list);
     if (web_service) web_service->replace_settings(settings);
   };
 }
@@ -285,11 +290,8 @@ void run_gateway(const GatewayHostOptions& options) {
     hosted.set_web_service(*web_service);
     hosted.write_log(read_process_clock(), "serves " + web_service->get_url());
   }
-  follower.set_file_loader([&options, &web_service, serial = credential.get_serial()](const GatewayFile& new_file) {
-    auto apply_files = reload_named_files(new_file, options.configuration_file, serial, web_service);
-    // viewcast-install-bundle creates this file, and restarts the gateway if it remains.
-    unlink(get_state_path(new_file, options.configuration_file, "").replace_filename("reload-pending").c_str());
-    return apply_files;
+  follower.set_file_loader([&, serial = credential.get_serial()](const GatewayFile& new_file) {
+    return reload_named_files(new_file, options.configuration_file, serial, web_service, hosted.get_gateway());
   });
   const TimeSourceReader time_source_reader(file.time, get_state_path(file, options.configuration_file, "time"),
                                             hosted.get_gateway(), host);

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <jwt.h>
+#include <openssl/core_names.h>
 #include <openssl/pem.h>
 
 #include <algorithm>
@@ -45,6 +46,19 @@ bool is_p256_key(const std::string& pem_text, const auto& read_key) {
   const bool has_group = key && EVP_PKEY_get_group_name(key.get(), name.data(), name.size(), nullptr) == 1;
   ERR_clear_error();
   return has_group && std::string_view(name.data()) == SN_X9_62_prime256v1;
+}
+
+// The result is the same for every encoding of the key: line ends, comments, and a compressed point or explicit curve.
+std::string format_public_key(EVP_PKEY& key) {
+  const OpenSslGuard guard;
+  const auto output = adopt_object(BIO_new(BIO_s_mem()));
+  check_openssl(EVP_PKEY_set_utf8_string_param(&key, OSSL_PKEY_PARAM_EC_POINT_CONVERSION_FORMAT,
+                                               OSSL_PKEY_EC_POINT_CONVERSION_FORMAT_UNCOMPRESSED) == 1 &&
+                EVP_PKEY_set_utf8_string_param(&key, OSSL_PKEY_PARAM_EC_ENCODING, OSSL_PKEY_EC_ENCODING_GROUP) == 1 &&
+                PEM_write_bio_PUBKEY(output.get(), &key) == 1);
+  char* text = nullptr;
+  const auto size = static_cast<size_t>(BIO_get_mem_data(output.get(), &text));
+  return {text, size};
 }
 
 // An ES256 signature is two numbers of 32 bytes in base64url (RFC 7518, section 3.4), and OpenSSL expects them in DER.
@@ -118,13 +132,13 @@ bool is_valid_ticket_id(std::string_view id) {
 }
 
 std::string load_public_ticket_key(const std::filesystem::path& path) {
-  std::string key = read_file(path, kMaxKeyFileSize);
+  const std::string key = read_file(path, kMaxKeyFileSize);
   if (key.find("PRIVATE KEY") != std::string::npos || !is_p256_key(key, PEM_read_bio_PUBKEY)) {
     throw InputError(fmt::format(
         "{}: expected only a public P-256 key in PEM form; `openssl pkey -in PRIVATE_KEY -pubout` prints one",
         path.string()));
   }
-  return key;
+  return format_public_key(*parse_key(key, PEM_read_bio_PUBKEY));
 }
 
 std::string load_private_ticket_key(const std::filesystem::path& path) {

@@ -32,6 +32,7 @@ struct Ticket {
 bool is_valid_ticket_id(std::string_view id);
 
 // Each returns the key in PEM form, and throws InputError unless the file holds such a key on the curve P-256.
+// Equal public keys have equal texts, however their files encode them.
 std::string load_public_ticket_key(const std::filesystem::path& path);
 std::string load_private_ticket_key(const std::filesystem::path& path);
 

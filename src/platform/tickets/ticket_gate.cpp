@@ -23,6 +23,13 @@ std::optional<std::string> find_problem(std::chrono::sys_seconds now, const Tick
   return std::nullopt;
 }
 
+// Returns the id in a line that jq or a CSV export has written: without quotes, and without further columns.
+std::string extract_first_field(std::string_view line) {
+  const bool is_quoted = line.starts_with('"') || line.starts_with('\'');
+  const size_t end = is_quoted ? line.find(line.front(), 1) : line.find_first_of(",;");
+  return std::string(is_quoted ? line.substr(1, end - 1) : line.substr(0, end));
+}
+
 }  // namespace
 
 std::unordered_set<std::string> load_revoked_tickets(const std::filesystem::path& path) {
@@ -36,11 +43,15 @@ std::unordered_set<std::string> load_revoked_tickets(const std::filesystem::path
     ++line_number;
     line.erase(line.find_last_not_of(" \t\r") + 1).erase(0, line.find_first_not_of(" \t"));
     if (line.empty()) continue;
-    if (!is_valid_ticket_id(line)) {
+    const std::string id = extract_first_field(line);
+    const std::string_view rest = std::string_view(line).substr(line.find(id) + id.size());
+    // A further quoted field, or a JSON object or array, may hold the id elsewhere.
+    const bool is_ambiguous = id.find('"') != std::string::npos || std::ranges::count(rest, '"') > 1;
+    if (is_ambiguous || !(is_valid_ticket_id(id) || is_valid_ticket_id(line))) {
       throw InputError(fmt::format("{}:{}: expected one ticket id (jti) of at most {} characters", path.string(),
                                    line_number, kMaxTicketIdLength));
     }
-    ids.insert(line);
+    ids.insert({line, id});  // Quotes and separators are also valid characters of an id.
   }
   return ids;
 }

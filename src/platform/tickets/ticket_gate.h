@@ -27,7 +27,7 @@ struct TicketRules {
   std::unordered_set<std::string> revoked_ids;
 };
 
-// The file has one ticket id on each line. Throws InputError.
+// The file has one ticket id on each line, which may be in quotes, or precede a comma or semicolon. Throws InputError.
 std::unordered_set<std::string> load_revoked_tickets(const std::filesystem::path& path);
 
 // Must outlive its admissions.

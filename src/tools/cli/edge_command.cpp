@@ -1,5 +1,5 @@
 #include "daemon/edge_host/edge_host.h"
-#include "daemon/gateway_host/reload_signal.h"
+#include "tools/cli/reload_option.h"
 #include "tools/command_line/command.h"
 
 namespace viewcast {
@@ -23,12 +23,9 @@ void add_edge_command(CLI::App& application) {
       ->add_option("--reload-from", options->running_file,
                    "With --check: fail if an edge that runs this other file needs a restart")
       ->needs(check);
-  command
-      ->add_option("--reload-pid", options->process_id, "With --check: first make the edge with this process id reload")
-      ->check(CLI::PositiveNumber)
-      ->needs(check);
+  add_reload_option(*command, check, options->process_id);
   command->callback([options] {
-    if (options->process_id > 0) send_reload_signal(options->process_id);
+    if (options->process_id > 0) reload_process(options->process_id);
     if (options->is_check) return check_edge(options->file, options->running_file);
     run_edge(options->file);
   });

@@ -1,6 +1,6 @@
 #include "tools/cli/gateway_command.h"
 
-#include "daemon/gateway_host/reload_signal.h"
+#include "tools/cli/reload_option.h"
 #include "tools/command_line/command.h"
 
 namespace viewcast {
@@ -20,11 +20,9 @@ void add_gateway_command(CLI::App& application) {
                    "With --check: fail if a gateway that runs this other file needs a restart")
       ->needs(check);
   const auto process_id = std::make_shared<pid_t>();
-  command->add_option("--reload-pid", *process_id, "With --check: first make the gateway with this process id reload")
-      ->check(CLI::PositiveNumber)
-      ->needs(check);
+  add_reload_option(*command, check, *process_id);
   command->callback([options, check, running_file, process_id] {
-    if (*process_id > 0) send_reload_signal(*process_id);
+    if (*process_id > 0) reload_process(*process_id);
     if (check->count() > 0) return check_gateway(options->configuration_file, *running_file);
     run_gateway(*options);
   });

@@ -96,5 +96,28 @@ TEST_F(ConfigFollowerTest, ReloadAppliesAWholeFileOrNothing) {
   EXPECT_EQ(follower.get_config().receive_buffer_size, 1234);
 }
 
+TEST_F(ConfigFollowerTest, EachKeyIsAppliedOrNeedsARestart) {
+  const auto format_config = [](const ConfigFollower& follower) {
+    return format_gateway_file({.gateway = follower.get_config()});
+  };
+  for (const char* text :
+       {"public_addresses = ['192.0.2.1:1']", "uplink_limit_mbps = 50", "local_networks = ['192.0.2.0/24']",
+        "stage = [1, 0, 0]", "stage_yaw_deg = 90", "dancer_positions = [[1, 0, 0]]", "[space]\ndeadline_ms = 400",
+        "[space]\nsync_scope = 'site'", "[space]\nsites = ['nyc', 'lon']", "[[peers]]\naddresses = ['192.0.2.1:1']",
+        "[[cameras]]\nindex = 0\nposition = [0, 1, 2]\norientation = [0, 0, 0, 1]"}) {
+    ConfigFollower follower = start_follower("");
+    const std::string previous_config = format_config(follower);
+    EXPECT_TRUE(reload_file(follower, text)) << text;
+    EXPECT_NE(format_config(follower), previous_config) << text;
+  }
+  for (const char* text :
+       {"gateways = ['192.0.2.1:1', '192.0.2.2:1']", "starts_off_air = false", "dscp = 34",
+        "[space]\nframes_per_second = 30", "[time]\nsource = 'none'", "[http]\nlisten = '127.0.0.1:7480'"}) {
+    ConfigFollower follower = start_follower("");
+    EXPECT_FALSE(reload_file(follower, text)) << text;
+    EXPECT_THAT(follower.take_log_lines(), testing::Contains(HasSubstr("needs a restart"))) << text;
+  }
+}
+
 }  // namespace
 }  // namespace viewcast

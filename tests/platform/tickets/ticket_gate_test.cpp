@@ -1,5 +1,6 @@
 #include "platform/tickets/ticket_gate.h"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <jwt.h>
 
@@ -175,6 +176,29 @@ TEST_F(TicketGateTest, RevokingATicketOrWithdrawingItsKeyEndsItsSessions) {
   EXPECT_FALSE(kept->is_valid(kNow));
   std::ofstream(path) << "seat-1\nseat-2 seat-3\n";
   EXPECT_THAT([&] { load_revoked_tickets(path); }, ThrowsMessage<InputError>(HasSubstr("revoked.txt:2")));
+}
+
+TEST_F(TicketGateTest, AnExportedIdIsRevokedOrItsLineIsRefused) {
+  const std::filesystem::path path = directory_.get_path() / "revoked.txt";
+  for (const char* line : {R"("seat-1")", "'seat-1'", "seat-1,", R"("seat-1",)", "seat-1;Ann Lee"}) {
+    std::ofstream(path) << line << "\r\n";
+    EXPECT_THAT(load_revoked_tickets(path), testing::Contains("seat-1")) << line;
+  }
+  std::ofstream(path) << "row-1,seat-1\n";
+  EXPECT_THAT(load_revoked_tickets(path), testing::Contains("row-1,seat-1"));
+  for (const char* line : {R"({"jti":"seat-1"})", R"(["seat-1"])", R"("Ann","seat-1")"}) {
+    std::ofstream(path) << line << "\n";
+    EXPECT_THAT([&] { load_revoked_tickets(path); }, ThrowsMessage<InputError>(HasSubstr("revoked.txt:1"))) << line;
+  }
+}
+
+TEST_F(TicketGateTest, AKeyHasOneTextInEveryEncoding) {
+  const std::string path = directory_.get_path() / "shop.pub";
+  for (const char* filter : {"sed 's/$/\\r/'", "sed '1i The shop'", "openssl pkey -pubin -ec_conv_form compressed",
+                             "openssl pkey -pubin -ec_param_enc explicit"}) {
+    ASSERT_EQ(std::system(fmt::format("{0} <{1} >{1}.copy", filter, path).c_str()), 0);
+    EXPECT_EQ(load_public_ticket_key(path + ".copy"), shop_.public_key) << filter;
+  }
 }
 
 TEST_F(TicketGateTest, APublicShowAdmitsEveryoneUntilItNeedsTickets) {

@@ -26,8 +26,6 @@ def check_reload():
     first_gateway = start_single_site()  # Writes a-0.toml.
     first_gateway.kill()
     first_gateway.wait()
-    marker_file = Path("a-0/reload-pending")
-    marker_file.touch()
     gateway = start_process([sys.executable, "-c", DELAYED_EXEC, VIEWCAST, "gateway", "a-0.toml"], "gateway.log")
     if IS_CONTROL:
         wait_for_precondition(lambda: "listens on" in Path("gateway.log").read_text(), "the gateway's start")
@@ -35,7 +33,9 @@ def check_reload():
     unit = unit.replace("/usr/bin/viewcast", VIEWCAST).replace("/etc/viewcast/gateway.toml", "a-0.toml")
     for command in re.findall(r"^ExecReload=(.*)", unit, re.MULTILINE):
         run_command("sh", "-c", f"MAINPID={gateway.pid}; {command}")
-    wait_for_precondition(lambda: gateway.poll() is not None or not marker_file.exists(), "the reload or an exit")
+    wait_for_precondition(
+        lambda: gateway.poll() is not None or "reloaded" in Path("gateway.log").read_text(), "the reload or an exit"
+    )
     return gateway.poll() is None, "no exit", f"the exit code {gateway.poll()}"
 
 
