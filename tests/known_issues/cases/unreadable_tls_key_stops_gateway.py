@@ -1,0 +1,59 @@
+"""A bundle enables TLS on a running gateway. Root can read the key, but the service cannot, as with the mode 0600 that
+openssl and certbot give it.
+
+Expected (viewcast-install-bundle(8)): the installer refuses the bundle, and the gateway keeps running. A user namespace
+has one user, so the mock of systemctl drops root's capabilities, and the key has the mode 0040. The control's has 0640.
+"""
+
+import os
+from pathlib import Path
+
+from harness.bundled_space import format_site, write_bundles
+from harness.case import IS_CONTROL, SOURCE_DIRECTORY, require_condition, require_feature, run_case, run_command
+from harness.installed_gateway import SITE_KEYS, install_bundle, prepare_machine, relocate_paths
+
+SERVICE_PREFIX = "setpriv --bounding-set=-all --inh-caps=-all"
+SYSTEMCTL_MOCK = f"""
+print_main_pid() {{ grep -qs gateway "/proc/$(cat ../pid)/cmdline" && cat ../pid || echo 0; }}
+systemctl() {{
+  case $1 in
+    is-active) [ "$(print_main_pid)" != 0 ] ;;
+    show) print_main_pid ;;
+    reload) {SERVICE_PREFIX} viewcast gateway "$PWD/gateway.toml" --check --reload-pid "$(print_main_pid)" ;;
+    restart)
+      [ "$(print_main_pid)" = 0 ] || kill "$(print_main_pid)"
+      while [ "$(print_main_pid)" != 0 ]; do sleep 0.1; done
+      {SERVICE_PREFIX} viewcast gateway "$PWD/gateway.toml" </dev/null >>../gateway.log 2>&1 9<&- &
+      echo $! >../pid
+      sleep 1 ;;
+  esac
+}}
+"""
+
+
+def is_gateway_running():
+    return (
+        run_command("grep", "-qs", "gateway", f"/proc/{int(Path('pid').read_text())}/cmdline", check=False).returncode
+        == 0
+    )
+
+
+def check_running_gateway():
+    require_feature("setpriv", *SERVICE_PREFIX.split(), "true")
+    prepare_machine()
+    Path("pid").write_text("0")
+    Path("installer").write_text(
+        SYSTEMCTL_MOCK + relocate_paths(SOURCE_DIRECTORY / "packaging/viewcast-install-bundle")
+    )
+    write_bundles(format_site("nyc", [7400]))
+    install_bundle("nyc")
+    require_condition(is_gateway_running(), "the first installation started no gateway")
+    os.chmod("etc/gw.key", 0o640 if IS_CONTROL else 0o040)
+    write_bundles(format_site("nyc", [7400], SITE_KEYS))
+    result = install_bundle("nyc", check=False)
+    is_running = is_gateway_running()
+    actual = f"is_running={is_running} after exit code {result.returncode}: {result.stderr}"
+    return is_running, "a running gateway", actual
+
+
+run_case(check_running_gateway, expected_failure="deterministic")
