@@ -115,13 +115,14 @@ viewcast_result viewcast_track_client_publish_message_with_error(viewcast_track_
 namespace {
 
 viewcast_result set_subscriptions(viewcast_track_client* client, const char* const* tracks, size_t track_count,
-                                  DataDeliveryMode mode) {
+                                  DataDeliveryMode mode, Duration backlog = {}) {
   return guard_call([&] {
     check_array("tracks", static_cast<const void*>(tracks), track_count, kMaxDataTrackCount);
     std::vector<std::string> patterns;
     for (const char* track : std::span(tracks, track_count)) patterns.emplace_back(&require_argument(track, "a track"));
     auto lock = require_argument(client, "client").endpoint.lock_state();
-    if (const auto error = client->endpoint.get_subscriber().set_patterns(client->endpoint.get_time(), patterns, mode))
+    const TimePoint start_time = client->endpoint.get_time() - backlog;
+    if (const auto error = client->endpoint.get_subscriber().set_patterns(start_time, patterns, mode))
       throw InputError(*error);
     client->endpoint.update_poll_time();
     lock.unlock();
@@ -283,6 +284,11 @@ TimePoint viewcast::get_last_message_capture_time(viewcast_track_client& client)
 viewcast_result viewcast::publish_private_message(viewcast_track_client& client, ByteSpan payload,
                                                   int64_t capture_time_us) {
   return publish_message(&client, payload.data(), payload.size(), capture_time_us, 0, /*is_private=*/true);
+}
+
+viewcast_result viewcast::set_backdated_subscriptions(viewcast_track_client& client,
+                                                      std::span<const char* const> tracks, Duration backlog) {
+  return set_subscriptions(&client, tracks.data(), tracks.size(), DataDeliveryMode::kReliable, backlog);
 }
 
 bool viewcast::is_listed_track_closed(viewcast_track_client& client, std::string_view track_name) {

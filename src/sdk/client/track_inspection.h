@@ -21,6 +21,9 @@ TimePoint get_last_message_capture_time(viewcast_track_client& client);
 // As viewcast_track_client_publish_message, for data that derives from private data. Only subscribers inside the studio
 // get the message, whether or not the site is on the air.
 viewcast_result publish_private_message(viewcast_track_client& client, ByteSpan payload, int64_t capture_time_us);
+// As viewcast_track_client_set_reliable_subscriptions, but a new pattern starts `backlog` before the present.
+viewcast_result set_backdated_subscriptions(viewcast_track_client& client, std::span<const char* const> tracks,
+                                            Duration backlog);
 // DataTrackDescriptor::is_closed of "SITE/NAME", as of the last call of viewcast_track_client_list_tracks.
 bool is_listed_track_closed(viewcast_track_client& client, std::string_view track_name);
 

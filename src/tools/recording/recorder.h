@@ -12,8 +12,9 @@ int64_t read_wall_clock_offset_us();
 
 class Recorder {
  public:
-  // `options` must outlive it; options.file is ignored. Throws InputError.
-  explicit Recorder(const RecordOptions& options);
+  // `options` must outlive it; options.file is ignored. The tracks start track_backlog before the present. Throws
+  // InputError.
+  explicit Recorder(const RecordOptions& options, Duration track_backlog = {});
 
   // Sleeps for 10 ms first. The sessions' threads keep receiving while the disk or the log blocks this one.
   void poll_sources(RecordingSink& sink);

@@ -38,7 +38,7 @@ void StreamCompleteness::set_required_streams(TimePoint now, std::span<const Str
 void StreamCompleteness::record_late_camera(StreamId stream, TimePoint layout_entry_time,
                                             std::optional<TimePoint> removal_time) {
   const TimePoint start_time = removal_time.value_or(start_time_);
-  if (layout_entry_time - start_time <= kJoinTimeout) return;
+  if (layout_entry_time - start_time <= get_join_timeout()) return;
   reports_.at(stream).add_gap({.kind = GapKind::kUnverified,
                                .start_time = start_time,
                                .end_time = layout_entry_time,
@@ -48,9 +48,14 @@ void StreamCompleteness::record_late_camera(StreamId stream, TimePoint layout_en
 void StreamCompleteness::record_refusal(TimePoint now, StreamId id, const StreamRefusal& refusal) {
   Interval& interval = intervals_.at(id);
   if (now <= interval.end_time) {
-    if (refusal.cause == RefusalCause::kOffAir) interval.off_air_duration += now - interval.report_time;
-    if (refusal.cause == RefusalCause::kSiteDown || refusal.cause == RefusalCause::kNoFrames)
-      interval.outage_duration += now - interval.report_time;
+    const Duration duration = now - interval.report_time;
+    if (refusal.cause == RefusalCause::kOffAir) {
+      interval.off_air_duration += duration;
+    } else if (refusal.cause == RefusalCause::kSiteDown || refusal.cause == RefusalCause::kNoFrames) {
+      interval.outage_duration += duration;
+    } else if (!refusal.text.empty()) {
+      interval.refused_duration += duration;
+    }
   }
   interval.report_time = now;
   if (refusal.text.empty()) return;
@@ -70,15 +75,24 @@ void StreamCompleteness::add_unverified_gap(StreamId id, TimePoint end_time, std
                            .cause = interval.cause.empty() ? std::string(default_cause) : interval.cause});
 }
 
+bool StreamCompleteness::is_join_late(const Interval& interval, const Capture& capture) const {
+  const Duration delay = capture.capture_time - interval.start_time;
+  if (delay > get_join_timeout()) return true;
+  if (delay <= kMaxJoinOutage + tick_period_) return false;
+  // A camera that has only just started was offline, and has lost nothing by that.
+  const bool is_new_epoch =
+      tick_period_ > 0us && capture.envelope.sequence <= static_cast<uint64_t>(kMaxJoinOutage / tick_period_) + 1;
+  return interval.outage_duration > kMaxJoinOutage || (interval.refused_duration > kMaxJoinOutage && !is_new_epoch);
+}
+
 void StreamCompleteness::add_preceding_gaps(const Capture& capture) {
   const Interval& interval = intervals_.at(capture.stream);
   // The gateway's cache may supply frames from before the interval, and need not have those that follow them.
   if (!interval.envelope || interval.capture_time < interval.start_time) {
     const bool is_consecutive = interval.envelope && interval.envelope->epoch == capture.envelope.epoch &&
                                 count_missing_frames(*interval.envelope, capture.envelope) == 0;
-    const bool is_late =
-        capture.capture_time - interval.start_time > get_join_timeout() || interval.outage_duration > kMaxJoinOutage;
-    if (!is_consecutive && is_late) add_unverified_gap(capture.stream, capture.capture_time, "no key frame arrived");
+    if (!is_consecutive && is_join_late(interval, capture))
+      add_unverified_gap(capture.stream, capture.capture_time, "no key frame arrived");
     return;
   }
   if (interval.envelope->epoch != capture.envelope.epoch)
@@ -137,6 +151,7 @@ size_t StreamCompleteness::record_capture(const Capture& capture) {
     interval.cause.clear();
     interval.off_air_duration = {};
     interval.outage_duration = {};
+    interval.refused_duration = {};
   }
   return layer_count;
 }

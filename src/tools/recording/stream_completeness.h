@@ -7,7 +7,7 @@
 //     ^                                                                        |
 //     +------ a frame captured after the stream ceased to be required ---------+
 //
-// Time that no two such frames enclose is unverified. So is a join during which the path to the camera has failed.
+// Time that no two such frames enclose is unverified. So is a join during which a running camera was out of reach.
 #pragma once
 
 #include <functional>
@@ -65,11 +65,14 @@ class StreamCompleteness {
     // What the gateway has reported since that frame.
     std::string cause;
     Duration off_air_duration{};
-    Duration outage_duration{};  // Of a path failure.
+    Duration outage_duration{};   // Of a path failure.
+    Duration refused_duration{};  // For any other cause, such as an offline camera or no gateway.
     TimePoint refusal_time = kDistantPast;
     TimePoint report_time = start_time;
   };
 
+  // Whether frames may have been lost between the start of `interval` and its first capture.
+  [[nodiscard]] bool is_join_late(const Interval& interval, const Capture& capture) const;
   // Accounts for the time from the last frame to end_time, of which no sequence numbers are known.
   void add_unverified_gap(StreamId id, TimePoint end_time, std::string_view default_cause);
   // Accounts for everything between the last frame and `capture`.

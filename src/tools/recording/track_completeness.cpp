@@ -44,7 +44,8 @@ TrackCompleteness::Track& TrackCompleteness::find_or_add_track(const std::string
 }
 
 void TrackCompleteness::add_site(const std::string& name) {
-  sites_.try_emplace(make_site_id(name), Site{.name = name, .reachable_time = start_time_});
+  sites_.try_emplace(make_site_id(name),
+                     Site{.name = name, .reachable_time = start_time_, .report{"message", start_time_}});
 }
 
 TimePoint TrackCompleteness::get_verified_time(const std::string& name, const Track& track) const {
@@ -110,10 +111,18 @@ void TrackCompleteness::record_sites(TimePoint now, std::span<const std::string>
   for (auto& [id, site] : sites_) {
     const bool is_known = site.name.empty() || std::ranges::count(known_names, id, make_site_id) > 0;
     const bool is_reachable = is_known && std::ranges::count(unreachable_names, id, make_site_id) == 0;
-    // A stall of this process between two calls is no outage.
-    if (!std::exchange(site.is_reachable, is_reachable) && has_open_pattern(site.name))
-      site.longest_outage = std::max(site.longest_outage, now - site.reachable_time);
-    if (is_reachable) site.reachable_time = now;
+    const Duration duration = now - site.reachable_time;
+    const Duration max_duration = std::exchange(site.is_reachable, is_reachable) ? kMaxStall : kMaxSiteOutage;
+    if (duration > max_duration && has_open_pattern(site.name)) {
+      site.longest_outage = std::max(site.longest_outage, duration);
+      site.outage = {.kind = GapKind::kUnverified,
+                     .start_time = site.reachable_time,
+                     .end_time = now,
+                     .cause = "the site was unreachable from the recorder, and may have had another track"};
+    }
+    if (!is_reachable) continue;
+    site.reachable_time = now;
+    if (const std::optional<Gap> outage = std::exchange(site.outage, {})) site.report.add_gap(*outage);
   }
 }
 
@@ -139,12 +148,18 @@ bool TrackCompleteness::expects_messages() const {
 void TrackCompleteness::append_accounts(std::vector<SourceAccount>& accounts) const {
   for (const auto& [name, track] : tracks_)
     accounts.emplace_back(track.report.make_account(name)).last_item_time = get_verified_time(name, track);
+  for (const Site& site : std::views::values(sites_)) {
+    if (site.report.is_empty() && !site.outage) continue;
+    SourceAccount& account = accounts.emplace_back(site.report.make_account(site.name));
+    account.last_item_time = site.reachable_time;
+    if (site.outage) account.gaps.push_back(*site.outage);
+  }
 }
 
 void TrackCompleteness::append_site_verdict(Duration max_gap, Verdict& verdict) const {
   std::vector<std::string> covered_names;
   for (const Site& site : std::views::values(sites_)) {
-    if (site.longest_outage <= std::max(kMaxSiteOutage, max_gap)) {
+    if (site.longest_outage <= max_gap) {
       if (!site.name.empty() && site.reachable_time > start_time_) covered_names.push_back(site.name);
     } else if (site.name.empty()) {
       verdict.failures.emplace_back(

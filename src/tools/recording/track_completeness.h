@@ -25,6 +25,8 @@ class TrackCompleteness {
  public:
   // Outlasts a failover. A track that starts in a shorter outage is recorded from its publisher's log.
   static constexpr Duration kMaxSiteOutage = 2s;
+  // A gateway stops serving a viewer that is silent for this long, so a longer stall of the recorder is an outage.
+  static constexpr Duration kMaxStall = 3s;
 
   // `site_names` are the sites that a wildcard must cover. Without any, it covers all that the gateway knows.
   TrackCompleteness(std::vector<std::string> patterns, std::span<const std::string> site_names, TimePoint start_time);
@@ -44,6 +46,7 @@ class TrackCompleteness {
   [[nodiscard]] bool expects_messages() const;
   // Call it once, after stop_recording.
   void append_verdict(const Tolerances& tolerances, Verdict& verdict);
+  // A site with an outage has an account too, under its name.
   void append_accounts(std::vector<SourceAccount>& accounts) const;
 
  private:
@@ -67,6 +70,8 @@ class TrackCompleteness {
     std::string name;
     bool is_reachable = false;
     TimePoint reachable_time;
+    SourceReport report;        // Of the outages that have ended.
+    std::optional<Gap> outage;  // The present one, once it exceeds kMaxSiteOutage.
     Duration longest_outage{};
   };
 

@@ -9,16 +9,14 @@
 
 namespace viewcast::recording {
 
-TrackRecorder::TrackRecorder(const RecordOptions& options)
+TrackRecorder::TrackRecorder(const RecordOptions& options, Duration backlog)
     : excluded_patterns_(options.excluded_tracks),
       completeness_(options.tracks, options.site_names, TimePoint(read_api_clock())) {
   if (options.tracks.empty()) return;
   client_.emplace(create_client<TrackClient>(options.connection, viewcast_track_client_options{}));
-  try {
-    client_->set_reliable_subscriptions(options.tracks);
-  } catch (const Error& error) {
-    throw InputError(error.what());
-  }
+  if (set_backdated_subscriptions(*client_->get_handle(), detail::get_c_strings(options.tracks), backlog) !=
+      VIEWCAST_OK)
+    throw InputError(viewcast_get_last_error());
 }
 
 bool TrackRecorder::is_excluded(const std::string& track_name) const {

@@ -3,20 +3,23 @@
 
 #include <algorithm>
 #include <map>
-#include <ranges>
+#include <set>
 #include <thread>
 
 #include "core/base/error.h"
 #include "platform/runtime/process_clock.h"
+#include "tools/takes/space_verdict.h"
 #include "tools/takes/take_clients.h"
 
 namespace viewcast::takes {
 namespace {
 
 constexpr Duration kPollInterval = 20ms;
-// Each outlasts a failover. The second also covers a recorder's wait for its last frames.
+// Each outlasts a failover.
 constexpr Duration kConnectionTimeout = 5s;
 constexpr Duration kAnswerTimeout = 15s;
+// For a recorder that keeps reporting that it waits for its first or last frames, or for its disk.
+constexpr Duration kBusyTimeout = 80s;
 // From the start of a subscription until a distant recorder's next status has arrived.
 constexpr Duration kStatusTimeout = kRecorderStatusInterval + 2s;
 
@@ -32,68 +35,62 @@ void wait_for_gateway(const TrackClient& client, const ConnectionOptions& connec
 class RecorderMonitor {
  public:
   // Whether a recorder's message is the answer that the command waits for.
-  using AnswerFilter = std::function<bool(const TakeMessage&)>;
+  using AnswerFilter = std::function<bool(const TakeMessage&, const SiteAnswer&)>;
 
   explicit RecorderMonitor(const ConnectionOptions& viewer)
       : client_(create_subscriber(viewer, std::array{kStatusTrackName})) {
     wait_for_gateway(client_, viewer);
   }
 
-  // Prints a line for each site. Returns whether each has answered without a problem.
-  bool report_answers(const AnswerFilter& is_answer, Duration timeout) {
-    const TimePoint timeout_time = read_process_clock() + timeout;
-    const auto is_settled = [](const Site& site) {
-      return site.has_answered || site.track_state != VIEWCAST_TRACK_AVAILABLE;
+  // Prints a line for each site. Returns SpaceVerdict::is_confirmed.
+  bool report_answers(TakeCommand command, const AnswerFilter& is_answer, Duration timeout) {
+    const TimePoint start_time = read_process_clock();
+    const auto is_settled = [&](const auto& entry) {
+      const auto& [name, answer] = entry;
+      const TimePoint now = read_process_clock();
+      if (answer.has_answered || answer.is_off_air || !listed_site_names_.contains(name)) return true;
+      const bool is_busy = answer.is_busy() && now < status_times_.at(name) + kStatusTimeout;
+      return now >= start_time + (is_busy ? kBusyTimeout : timeout);
     };
-    while (!(poll_recorders(is_answer) && std::ranges::all_of(std::views::values(sites_), is_settled)) &&
-           read_process_clock() < timeout_time)
+    while (poll_recorders(is_answer) ? !std::ranges::all_of(answers_, is_settled)
+                                     : read_process_clock() < start_time + timeout)
       client_.wait_for(kPollInterval);
-    for (const auto& [name, site] : sites_) fmt::print("{}: {}\n", name, describe_site(site));
-    if (sites_.empty()) fmt::print("no site runs a recorder\n");
-    return !sites_.empty() && std::ranges::all_of(std::views::values(sites_), [](const Site& site) {
-      return site.has_answered && site.status.value().problem.empty();
-    });
+    const SpaceVerdict verdict = make_space_verdict(command, answers_);
+    for (const std::string& line : verdict.lines) fmt::print("{}\n", line);
+    return verdict.is_confirmed;
   }
 
  private:
-  struct Site {
-    std::optional<viewcast_track_state> track_state;  // Empty while the gateway lists no recorder of the site.
-    std::optional<PartStatus> status;
-    bool has_answered = false;
-  };
-
-  static std::string describe_site(const Site& site) {
-    if (site.has_answered) return describe_status(site.status.value());
-    if (site.track_state == VIEWCAST_TRACK_OFF_AIR) return "off the air, so its recorder cannot answer";
-    if (!site.status) return "no recorder answers";
-    return fmt::format("has not confirmed the cue, which does not leave a site that is off the air; it is {}",
-                       describe_status(*site.status));
-  }
-
   // Returns whether the gateway has listed the tracks.
   bool poll_recorders(const AnswerFilter& is_answer) {
     const auto get_site_name = [](std::string_view track) { return std::string(track.substr(0, track.find('/'))); };
     while (const viewcast_track_message* track_message = client_.poll_message()) {
       const TakeMessage message = parse_take_message(*track_message);
-      if (!message.status) continue;
-      Site& site = sites_[get_site_name(track_message->track)];
-      site.status = message.status;
-      site.has_answered = is_answer(message);
-      if (!site.has_answered) continue;
-      for (const std::string& name : message.status->site_names) sites_.try_emplace(name);
+      if (!filter_.accept_status(*track_message, message)) continue;
+      const std::string site_name = get_site_name(track_message->track);
+      status_times_[site_name] = read_process_clock();
+      SiteAnswer& answer = answers_[site_name];
+      answer.status = message.status;
+      answer.take_name = message.cue ? message.cue->take_name : std::nullopt;
+      answer.has_answered = is_answer(message, answer);
+      if (!answer.has_answered) continue;
+      for (const std::string& name : message.status->site_names) answers_.try_emplace(name);
     }
     const auto tracks = client_.list_tracks();
     for (const viewcast_track_info& track : tracks.value_or(std::vector<viewcast_track_info>())) {
       if (!std::string_view(track.track).ends_with(fmt::format("/{}", kStatusTrackName))) continue;
       // A track that is lossy or short of bandwidth may still deliver.
-      sites_[get_site_name(track.track)].track_state =
-          track.state == VIEWCAST_TRACK_OFF_AIR ? VIEWCAST_TRACK_OFF_AIR : VIEWCAST_TRACK_AVAILABLE;
+      answers_[get_site_name(track.track)].is_off_air = track.state == VIEWCAST_TRACK_OFF_AIR;
+      listed_site_names_.insert(get_site_name(track.track));
     }
-    return tracks.has_value() && !sites_.empty();
+    return tracks.has_value() && !answers_.empty();
   }
 
   TrackClient client_;
-  std::map<std::string, Site> sites_;
+  StatusFilter filter_;
+  std::map<std::string, SiteAnswer> answers_;
+  std::map<std::string, TimePoint> status_times_;  // When each site's newest status arrived.
+  std::set<std::string> listed_site_names_;        // Whose recorder the gateway has listed.
 };
 
 }  // namespace
@@ -107,11 +104,9 @@ bool send_take_cue(const TakeConnection& connection, const std::optional<std::st
   const TimePoint cue_time = read_process_clock();
   publisher.publish_message(cue.data(), cue.size(), publisher.get_time_us());
   const bool is_confirmed = monitor.report_answers(
-      [&](const TakeMessage& message) {
-        const PartPhase phase = message.status.value().phase;
-        if (!message.cue || message.cue->take_name != take_name || phase == PartPhase::kJoining) return false;
-        if (take_name) return message.status->take_name == *take_name;
-        return phase != PartPhase::kRecording && phase != PartPhase::kFinishing;
+      take_name ? TakeCommand::kStart : TakeCommand::kStop,
+      [&](const TakeMessage& message, const SiteAnswer& answer) {
+        return message.cue && answer.confirms_cue(take_name);
       },
       kAnswerTimeout);
   // A recorder that cannot answer still needs this publisher until its site has subscribed to the new track.
@@ -120,7 +115,9 @@ bool send_take_cue(const TakeConnection& connection, const std::optional<std::st
 }
 
 bool print_take_status(const ConnectionOptions& viewer) {
-  return RecorderMonitor(viewer).report_answers([](const TakeMessage& /*message*/) { return true; }, kStatusTimeout);
+  return RecorderMonitor(viewer).report_answers(
+      TakeCommand::kStatus, [](const TakeMessage& /*message*/, const SiteAnswer& /*answer*/) { return true; },
+      kStatusTimeout);
 }
 
 }  // namespace viewcast::takes

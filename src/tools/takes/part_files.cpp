@@ -64,6 +64,7 @@ void PartFiles::write_layout(uint64_t time_ns, const SpaceLayout& layout) {
 void PartFiles::flush_chunk() {
   PartReport report = make_report_();
   report.part_number = part_number_;
+  report.part_id = part_id_;
   for (const auto& [name, source] : sources_) {
     if (!source.report.is_empty()) report.off_air_sources.push_back(source.report.make_account(name));
   }

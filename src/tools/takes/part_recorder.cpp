@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "tools/recording/recorder.h"
-#include "tools/takes/part_files.h"
 
 namespace viewcast::takes {
 namespace {
@@ -20,39 +19,41 @@ bool is_stream(const SourceAccount& source) {
   return parse_stream_name(source.name).has_value();
 }
 
+bool is_track(const SourceAccount& source) {
+  return source.name.find('/') != std::string::npos && !is_stream(source);
+}
+
 std::string format_count(ptrdiff_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
 
-std::string describe_problem(const PartReport& report) {
-  if (report.site_names.empty()) return "no gateway has answered";
-  std::vector<std::string> names;
-  for (const SourceAccount& source : report.sources) {
-    if (source.is_silent || std::ranges::count(source.gaps, GapKind::kWithheld, &Gap::kind) < std::ssize(source.gaps))
-      names.push_back(source.name);
-  }
-  return names.empty() ? "" : fmt::format("gaps in {}", fmt::join(names, ", "));
-}
-
 }  // namespace
 
+std::vector<std::string> SpaceState::list_expected_sites() const {
+  std::vector<std::string> names;
+  std::ranges::set_union(site_names, unreachable_site_names, std::back_inserter(names));
+  return names;
+}
+
 PartRecorder::PartRecorder(const Settings& settings, const std::string& take_name, TimePoint start_time,
-                           SpaceState space)
+                           SpaceState space, PartFileOptions file_options)
     : options_{.connection = settings.connection,
                .ranking = {settings.site_name + "/*"},
                .tracks = {settings.site_name + "/*"},
                .site_names = {settings.site_name},
                .excluded_tracks = {kOmittedTrackPatterns.begin(), kOmittedTrackPatterns.end()}},
+      unfinished_takes_(settings.directory, settings.site_name),
       space_(std::move(space)),
       report_{.take_name = take_name,
               .site_name = settings.site_name,
               .start_time = start_time,
               .join_time = read_library_clock()},
       status_{.phase = PartPhase::kJoining, .take_name = take_name},
-      thread_([this, directory = settings.directory](const std::stop_token& stop_token) {
+      thread_([this, directory = settings.directory, file_options](const std::stop_token& stop_token) {
         try {
-          record_part(stop_token, directory);
+          record_part(stop_token, directory, file_options);
         } catch (const std::exception& error) {
+          unfinished_takes_.remove_take(report_.take_name);
           const std::scoped_lock lock(mutex_);
           status_.phase = PartPhase::kFailed;
           status_.problem = error.what();
@@ -62,15 +63,17 @@ PartRecorder::PartRecorder(const Settings& settings, const std::string& take_nam
 void PartRecorder::update_space(const SpaceState& space) {
   const std::scoped_lock lock(mutex_);
   space_.site_names.insert(space.site_names.begin(), space.site_names.end());
+  space_.unreachable_site_names = space.unreachable_site_names;
   // A part keeps its clock: the wall clock and that of the space may be far apart.
   if (!space.clock_error || !space_.clock_error) return;
   space_.unix_offset = space.unix_offset;
   space_.clock_error = std::max(*space_.clock_error, *space.clock_error);
 }
 
-void PartRecorder::stop_take(TimePoint stop_time) {
+void PartRecorder::stop_take(TimePoint stop_time, bool is_private_cue) {
   const std::scoped_lock lock(mutex_);
   report_.stop_time = stop_time;
+  report_.is_stop_private = is_private_cue;
   thread_.request_stop();
 }
 
@@ -92,7 +95,7 @@ PartReport PartRecorder::make_report(recording::Recorder& recorder) {
   }
   if (!sites.empty()) {
     space_.site_names.insert(report.site_name);
-    report.site_names.assign(space_.site_names.begin(), space_.site_names.end());
+    report.site_names = space_.list_expected_sites();
   }
   report.clock_error = space_.clock_error;
   report.shift_times(space_.unix_offset);
@@ -103,24 +106,29 @@ PartReport PartRecorder::make_report(recording::Recorder& recorder) {
 void PartRecorder::update_status(PartPhase phase, const PartReport& report, bool has_off_air_file) {
   const std::scoped_lock lock(mutex_);
   const TimePoint now = read_library_clock() + space_.unix_offset;
-  const std::string problem = describe_problem(report);
+  const std::string problem = describe_part_problem(report);
   const bool has_no_listing = report.site_names.empty() || report.sources.empty();
   const bool is_joining = std::ranges::any_of(report.sources, &SourceAccount::is_joining) ||
                           (has_no_listing && now - report.join_time < recording::kJoinTimeout);
   if (phase == PartPhase::kRecording && status_.phase == PartPhase::kJoining && is_joining) return;
-  const ptrdiff_t camera_count = std::ranges::count_if(report.sources, is_stream);
-  status_ = {.phase = phase,
-             .take_name = report.take_name,
-             .summary = fmt::format("{} and {}{}", format_count(camera_count, "camera"),
-                                    format_count(std::ssize(report.sources) - camera_count, "track"),
-                                    has_off_air_file ? ", with off-air material" : ""),
-             .problem = problem,
-             .site_names = report.site_names};
+  status_ = {
+      .phase = phase,
+      .take_name = report.take_name,
+      .summary = fmt::format("{} and {}{}", format_count(std::ranges::count_if(report.sources, is_stream), "camera"),
+                             format_count(std::ranges::count_if(report.sources, is_track), "track"),
+                             has_off_air_file ? ", with off-air material" : ""),
+      .problem = problem,
+      .site_names = report.site_names};
 }
 
-void PartRecorder::record_part(const std::stop_token& stop_token, const std::filesystem::path& directory) {
-  recording::Recorder recorder(options_);
-  PartFiles files(directory, [&] { return make_report(recorder); });
+void PartRecorder::record_part(const std::stop_token& stop_token, const std::filesystem::path& directory,
+                               const PartFileOptions& file_options) {
+  // Neither time changes after the construction.
+  const TimePoint track_start_time = std::max(report_.start_time, report_.join_time - kMaxTrackBacklog);
+  recording::Recorder recorder(options_, std::max(read_library_clock() - track_start_time, Duration()));
+  PartFiles files(directory, [&] { return make_report(recorder); }, file_options);
+  // The name of a private take must not reach the public status.
+  if (!file_options.is_private_take) unfinished_takes_.add_take(report_.take_name);
   for (TimePoint update_time = kDistantPast; !stop_token.stop_requested();) {
     recorder.poll_sources(files);
     if (read_library_clock() < update_time) continue;
@@ -132,8 +140,10 @@ void PartRecorder::record_part(const std::stop_token& stop_token, const std::fil
   const recording::Verdict verdict = recorder.finish_recording(files);
   std::unique_lock lock(mutex_);
   report_.end_time = end_time;
+  const bool has_stop_cue = report_.stop_time.has_value();
   lock.unlock();
   files.finish_files();
+  if (has_stop_cue) unfinished_takes_.remove_take(report_.take_name);
   for (const std::string& line : verdict.details) write_log_line("{}", line);
   update_status(PartPhase::kFinished, make_report(recorder), files.has_off_air_file());
 }

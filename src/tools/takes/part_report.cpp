@@ -118,6 +118,7 @@ std::string format_part_report(const PartReport& report) {
   json root{{"take", report.take_name},
             {"site", report.site_name},
             {"part_number", report.part_number},
+            {"part_id", report.part_id},
             {"is_off_air", report.is_off_air},
             {"start_us", to_unix_us(report.start_time)},
             {"join_us", to_unix_us(report.join_time)},
@@ -125,6 +126,7 @@ std::string format_part_report(const PartReport& report) {
             {"sources", format_accounts(report.sources)},
             {"off_air_sources", format_accounts(report.off_air_sources)}};
   if (report.stop_time) root["stop_us"] = to_unix_us(*report.stop_time);
+  if (report.is_stop_private) root["is_stop_private"] = true;
   if (report.end_time) root["end_us"] = to_unix_us(*report.end_time);
   if (report.clock_error) root["clock_error_us"] = report.clock_error->count();
   return root.dump();
@@ -144,6 +146,8 @@ PartReport parse_part_report(std::string_view text, const std::string& file_name
                     .sources = read_accounts(root.get_member("sources")),
                     .off_air_sources = read_accounts(root.get_member("off_air_sources"))};
   if (const auto field = root.find_member("stop_us")) report.stop_time = read_time(*field);
+  report.is_stop_private = root.find_boolean("is_stop_private").value_or(false);
+  if (const auto field = root.find_member("part_id")) report.part_id = read_count(*field);
   if (const auto field = root.find_member("end_us")) report.end_time = read_time(*field);
   if (const auto field = root.find_member("clock_error_us")) report.clock_error = Duration(read_count(*field));
   for (const JsonField& name : root.get_member("sites").get_elements(0, SIZE_MAX))

@@ -15,18 +15,23 @@ using recording::Gap;
 using recording::GapKind;
 using recording::SourceAccount;
 
+// A part's tracks are fetched from the start cue's time on, if the recorder joins within this time after it.
+inline constexpr Duration kMaxTrackBacklog = 2s;
+
 struct PartReport {
   std::string take_name;
   std::string site_name;
   int part_number = 1;                  // Rises with each restart of the recorder within the take.
+  uint64_t part_id = 0;                 // Tells parts of one number on different disks apart. 0 in a part of 0.5.0.
   bool is_off_air = false;              // The file has the off-air material of that part, and the other file the rest.
   TimePoint start_time;                 // Of the cue.
   TimePoint join_time;                  // When this part began.
   std::optional<TimePoint> stop_time;   // Of the cue that ended the take.
+  bool is_stop_private = false;         // That cue was sent off the air, so it has not ended the other sites' parts.
   std::optional<TimePoint> end_time;    // When this part ended. Empty until it is finished.
   std::optional<Duration> clock_error;  // Empty if the times are on the recorder's wall clock.
   std::vector<std::string> site_names;  // As in PartStatus. Empty if the recorder has reached no gateway.
-  std::vector<SourceAccount> sources;
+  std::vector<SourceAccount> sources;   // Streams, tracks, and the site itself if the recorder has lost its gateways.
   // For each source that has any, the intervals that are in the off-air file, as gaps.
   std::vector<SourceAccount> off_air_sources;
 
@@ -55,8 +60,12 @@ struct TakeReport {
   [[nodiscard]] std::string format_gap(const TakeGap& entry) const;
 };
 
-// `parts` are the last reports of the files of one take. The times are those of their first and last frame or message.
+// Decides what a take lacks between its start and stop cues. `parts` are the last reports of the files of one take. The
+// times are those of their first and last frame or message.
 TakeReport make_take_report(std::span<const PartReport> parts, TimePoint first_item_time, TimePoint last_item_time);
+// What make_take_report finds at the site of `part` if the take stops now, and the site has no other part. Such as
+// "gaps in nyc/3", or empty.
+std::string describe_part_problem(PartReport part);
 std::string format_take_report(const TakeReport& report);
 // Adds the name, gaps and notes of a result of format_take_report. Throws InputError.
 void append_take_report(std::string_view text, const std::string& file_name, TakeReport& report);

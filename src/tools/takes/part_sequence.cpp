@@ -1,43 +1,80 @@
 #include "tools/takes/part_sequence.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
+
 namespace viewcast::takes {
 namespace {
 
 // Cues past this limit wait until a part has finished.
 constexpr size_t kMaxRunningPartCount = 4;
+// A status has no room for more.
+constexpr size_t kMaxEarlierProblemCount = 8;
 
-bool has_ended(const PartStatus& status) {
-  return status.phase == PartPhase::kFinished || status.phase == PartPhase::kFailed;
+std::string describe_interrupted_take(const std::string& take_name) {
+  return fmt::format("earlier take {}: its recorder ended before it", take_name);
 }
 
 }  // namespace
 
+PartSequence::PartSequence(const PartRecorder::Settings& settings, SpaceMonitor& space)
+    : PartSequence(
+          [settings, &space](const std::string& take_name, TimePoint start_time, const PartFileOptions& file_options) {
+            return std::make_unique<PartRecorder>(settings, take_name, start_time, space.read_space(), file_options);
+          },
+          [&space] { return space.read_space(); }) {}
+
+void PartSequence::record_interrupted_take(const std::string& take_name) {
+  earlier_problems_.push_front(describe_interrupted_take(take_name));
+}
+
 void PartSequence::follow_take(const std::optional<std::string>& take_name, TimePoint cue_time,
-                               const PartFileOptions& /*file_options*/) {
+                               const PartFileOptions& file_options, bool is_private_cue) {
   if (take_name_ && take_name_ != take_name) {
-    parts_.back().stop_take(cue_time);
+    parts_.back()->stop_take(cue_time, is_private_cue);
     take_name_.reset();
   }
-  // The last part supplies the status.
-  parts_.remove_if(
-      [this](const PartRecorder& part) { return &part != &parts_.back() && has_ended(part.get_status()); });
+  remove_ended_parts();
+  if (!take_name) has_stop_verdict_ = parts_.empty() || get_status().has_ended();
   if (take_name_ || !take_name || parts_.size() == kMaxRunningPartCount) return;
+  if (std::exchange(has_stop_verdict_, false)) {
+    parts_.clear();
+    earlier_problems_.clear();
+  }
+  earlier_problems_.remove(describe_interrupted_take(*take_name));  // The new part lists what that take lacks.
   take_name_ = take_name;
-  parts_.emplace_back(settings_, *take_name, cue_time, space_.read_space());
+  parts_.push_back(create_part_(*take_name, cue_time, file_options));
+  remove_ended_parts();
+}
+
+// The last part stays, since it supplies the status.
+void PartSequence::remove_ended_parts() {
+  parts_.remove_if([this](const std::unique_ptr<RunningPart>& part) {
+    const PartStatus status = part->get_status();
+    if (part == parts_.back() || !status.has_ended()) return false;
+    if (!status.problem.empty())
+      earlier_problems_.push_front(fmt::format("earlier take {}: {}", status.take_name, status.problem));
+    return true;
+  });
+  if (earlier_problems_.size() > kMaxEarlierProblemCount) earlier_problems_.resize(kMaxEarlierProblemCount);
 }
 
 PartStatus PartSequence::get_status() const {
-  return parts_.empty() ? PartStatus() : parts_.back().get_status();
+  PartStatus status = parts_.empty() ? PartStatus() : parts_.back()->get_status();
+  if (!take_name_ && parts_.size() > 1 && status.has_ended()) status.phase = PartPhase::kFinishing;
+  status.is_problem_earlier = status.problem.empty() && !earlier_problems_.empty();
+  for (const std::string& problem : earlier_problems_) status.problem += (status.problem.empty() ? "" : "; ") + problem;
+  return status;
 }
 
 PartStatus PartSequence::update_status() {
   PartStatus status = get_status();
-  const SpaceState space = space_.read_space();
-  if (take_name_) parts_.back().update_space(space);
-  if (status.phase == PartPhase::kIdle || has_ended(status)) {
-    std::set<std::string> site_names = space.site_names;
-    site_names.insert(status.site_names.begin(), status.site_names.end());
-    status.site_names.assign(site_names.begin(), site_names.end());
+  SpaceState space = read_space_();
+  if (take_name_) parts_.back()->update_space(space);
+  if (status.phase == PartPhase::kIdle || status.has_ended()) {
+    space.site_names.insert(status.site_names.begin(), status.site_names.end());
+    status.site_names = space.list_expected_sites();
   }
   return status;
 }

@@ -10,7 +10,7 @@ namespace viewcast::takes {
 
 enum class PartPhase : uint8_t {
   kIdle,     // The recorder has had no take.
-  kJoining,  // A camera has not delivered a frame with all its layers yet, and kJoinTimeout has not passed.
+  kJoining,  // A camera has not delivered a frame with all its layers yet, and its time to join has not passed.
   kRecording,
   kFinishing,  // The take has stopped, and the files are not synced yet.
   kFinished,
@@ -20,9 +20,13 @@ enum class PartPhase : uint8_t {
 struct PartStatus {
   PartPhase phase = PartPhase::kIdle;
   std::string take_name;
-  std::string summary;                  // Such as "10 cameras and 2 tracks".
-  std::string problem;                  // Empty while nothing is missing.
+  std::string summary;  // Such as "10 cameras and 2 tracks".
+  std::string problem;  // Empty while nothing is missing.
+  // `problem` only names earlier takes, each of which a start has ended since the previous stop.
+  bool is_problem_earlier = false;
   std::vector<std::string> site_names;  // That have a camera or a track, and so need a recorder.
+
+  [[nodiscard]] bool has_ended() const { return phase == PartPhase::kFinished || phase == PartPhase::kFailed; }
 };
 
 const char* get_phase_name(PartPhase phase);

@@ -60,6 +60,8 @@ class StudioRecorder {
         publisher_(create_publisher(connection, kStatusBitsPerSecond)),
         subscriber_log_(connection.viewer),
         publisher_log_({connection.viewer.gateway_addresses, connection.track_credential_path}) {
+    for (const std::string& name : UnfinishedTakes(directory, settings_.site_name).extract_takes())
+      shared_parts_.record_interrupted_take(name);
     if (state_.get_shared_take().take_name || state_.is_overridden())
       resume_time_ = read_process_clock() + kResumeTimeout;
   }
@@ -122,7 +124,8 @@ class StudioRecorder {
     // The result keeps the cue's age, which to_api_time shortens by a suspension of the machine.
     const TimePoint api_cue_time = TimePoint(read_api_clock()) - (read_process_clock() - take.cue_time);
     parts.follow_take(take.take_name, api_cue_time,
-                      {.is_private_take = is_private, .may_have_predecessor = take.cue_time < connection_time_});
+                      {.is_private_take = is_private, .may_have_predecessor = take.cue_time < connection_time_},
+                      /*is_private_cue=*/state_.is_overridden());
     if (take.take_name) is_last_part_private_ = is_private;
   }
 

@@ -6,6 +6,15 @@
 
 namespace viewcast::takes {
 
+void SiteRoster::filter_sites(std::span<const std::string> known_names, SpaceState& space) {
+  for (const std::string& name : space.site_names) has_sources_[name] = true;
+  for (const std::string& name : known_names) {
+    if (!space.unreachable_site_names.contains(name)) has_sources_.try_emplace(name, false);
+  }
+  std::erase_if(space.unreachable_site_names,
+                [this](const std::string& name) { return has_sources_.contains(name) && !has_sources_.at(name); });
+}
+
 SpaceMonitor::SpaceMonitor(const ConnectionOptions& viewer, TrackClient& subscriber)
     : subscriber_(subscriber),
       layout_options_{.connection = viewer},
@@ -21,14 +30,20 @@ SpaceState SpaceMonitor::read_space() {
                              [&](const char* pattern) { return recording::matches_pattern(pattern, name); }))
       space.site_names.emplace(name.substr(0, name.find('/')));
   }
-  for (const std::string& name : subscriber_.list_unreachable_sites().value_or(std::vector<std::string>())) {
-    if (!name.empty()) space.site_names.insert(name);
+  const std::optional<std::vector<std::string>> unreachable_names = subscriber_.list_unreachable_sites();
+  for (const std::string& name : unreachable_names.value_or(std::vector<std::string>())) {
+    if (!name.empty()) space.unreachable_site_names.insert(name);
   }
   layout_source_.take_captures();
   for (const StreamId stream : layout_source_.list_known_streams()) {
     const std::string& name = layout_source_.get_stream_name(stream);
     space.site_names.emplace(name.substr(0, name.find('/')));
   }
+  std::vector<std::string> known_names;
+  for (const SiteLayout& site : layout_source_.get_layout().sites) {
+    if (unreachable_names) known_names.push_back(site.site_name);
+  }
+  roster_.filter_sites(known_names, space);
   return space;
 }
 

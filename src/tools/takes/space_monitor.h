@@ -7,6 +7,16 @@
 
 namespace viewcast::takes {
 
+// Remembers which sites only watch, so that an outage of such a site fails no take.
+class SiteRoster {
+ public:
+  // Removes from space.unreachable_site_names each site that was seen, and never with a camera or a track.
+  void filter_sites(std::span<const std::string> known_names, SpaceState& space);
+
+ private:
+  std::map<std::string, bool> has_sources_;  // Of each site that was reachable at some time.
+};
+
 class SpaceMonitor {
  public:
   SpaceMonitor(const ConnectionOptions& viewer, TrackClient& subscriber);
@@ -17,6 +27,7 @@ class SpaceMonitor {
   TrackClient& subscriber_;
   recording::RecordOptions layout_options_;
   recording::StreamRecorder layout_source_;  // It has no streams, and only lists the cameras.
+  SiteRoster roster_;
 };
 
 }  // namespace viewcast::takes

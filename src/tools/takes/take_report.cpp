@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "core/base/identifiers.h"
 #include "tools/takes/part_report.h"
@@ -11,8 +12,8 @@
 namespace viewcast::takes {
 namespace {
 
-// From a cue until the most distant recorder has it, over a new track.
-constexpr Duration kMaxCueDelay = 2s;
+// A stream may begin this long after the start cue, which must first reach the most distant recorder.
+constexpr Duration kMaxStartDelay = 500ms;
 
 uint64_t count_items(const std::vector<SourceAccount>& accounts) {
   uint64_t count = 0;
@@ -44,56 +45,95 @@ void add_unverified_gap(TakeReport& take, const std::string& source_name, TimePo
                         .cause = std::move(cause)}});
 }
 
-void add_source_gaps(TakeReport& take, const std::vector<SourceAccount>& sources) {
+// A recorder that has missed the stop cue records on, and what it lacks after stop_time is no part of the take.
+void add_source_gaps(TakeReport& take, const std::vector<SourceAccount>& sources, TimePoint stop_time = kNever) {
   for (const SourceAccount& source : sources) {
-    for (const Gap& gap : source.gaps) take.gaps.push_back({source.name, gap});
+    for (const Gap& gap : source.gaps) {
+      if (gap.start_time <= stop_time || gap.kind == GapKind::kWithheld) take.gaps.push_back({source.name, gap});
+    }
     if (source.unlisted_gap_count > 0)
       take.notes.push_back(fmt::format("{} has {} more gaps", source.name, source.unlisted_gap_count));
   }
 }
 
+// What a site lacks if `report` is that of its first part. The gateway's cache may supply frames from before the join.
+void add_start_gaps(TakeReport& take, const PartReport& report) {
+  const Duration join_delay = report.join_time - report.start_time;
+  if (join_delay > kMaxTrackBacklog)
+    return add_unverified_gap(take, report.site_name, report.start_time, report.join_time, "no part covers the start");
+  if (join_delay <= kMaxStartDelay) return;
+  for (const SourceAccount& source : report.sources) {
+    if (parse_stream_name(source.name) && source.first_item_time > report.start_time + kMaxStartDelay)
+      add_unverified_gap(take, source.name, report.start_time, source.first_item_time, "the recorder started late");
+  }
+}
+
 // From when the site's `next` part accounts for a source, or for all if source_name is empty. A recorder lists no gap
-// for a source that joins within kJoinTimeout. Without a next part, this is the end of the take.
-TimePoint get_resume_time(const TakeReport& take, const PartReport* next, std::string_view source_name = {}) {
-  if (next == nullptr) return take.end_time;
-  TimePoint time = next->join_time;
-  for (const SourceAccount& source : next->sources) {
+// for a source that joins within kJoinTimeout.
+TimePoint get_resume_time(const PartReport& next, std::string_view source_name) {
+  TimePoint time = next.join_time;
+  for (const SourceAccount& source : next.sources) {
     if (source_name.empty() || source.name == source_name) time = std::max(time, source.first_item_time);
   }
-  return std::min(time, next->join_time + recording::kJoinTimeout);
+  return std::min(time, next.join_time + recording::kJoinTimeout);
+}
+
+// Accounts for the time from the end of a part until the site's `next` part, or until the end of the take.
+void add_end_gaps(TakeReport& take, const PartReport& report, const PartReport* next, TimePoint space_stop_time) {
+  const auto add_gap = [&](const std::string& source_name, TimePoint start_time, const char* cause) {
+    const TimePoint end_time = next != nullptr ? get_resume_time(*next, source_name) : take.end_time;
+    if (next == nullptr || end_time > start_time)
+      add_unverified_gap(take, source_name.empty() ? report.site_name : source_name, start_time, end_time, cause);
+  };
+  if (!report.end_time) {
+    constexpr const char* kCause = "the file ends early, as when its recorder crashes";
+    for (const SourceAccount& source : report.sources) add_gap(source.name, source.last_item_time, kCause);
+    if (report.sources.empty()) add_gap("", report.join_time, kCause);
+  } else if (!report.stop_time) {
+    add_gap("", *report.end_time, "its recorder was stopped");
+  } else if (next != nullptr || (report.is_stop_private && *report.stop_time < space_stop_time)) {
+    add_gap("", *report.stop_time, "the take was stopped");
+  }
 }
 
 void add_part_gaps(TakeReport& take, const Part& part, const PartReport* next) {
   const PartReport& report = part.get_report();
-  const TimePoint next_time = get_resume_time(take, next);
-  add_source_gaps(take, report.sources);
+  add_source_gaps(take, report.sources, report.stop_time.value_or(kNever));
   if (part.off_air == nullptr) add_source_gaps(take, report.off_air_sources);
-  const TimePoint end_time = report.end_time.value_or(next_time);
+  const TimePoint end_time = report.end_time.value_or(next != nullptr ? get_resume_time(*next, "") : take.end_time);
   if (part.on_air == nullptr && count_items(report.sources) > count_items(report.off_air_sources))
     add_unverified_gap(take, report.site_name, report.join_time, end_time, "only its off-air file is among the inputs");
   if (report.site_names.empty() && report.end_time)
     add_unverified_gap(take, report.site_name, report.join_time, end_time, "its recorder reached no gateway");
-  if (report.end_time) {
-    if (!report.stop_time) add_unverified_gap(take, report.site_name, end_time, next_time, "its recorder was stopped");
-    return;
-  }
-  constexpr const char* kCause = "the file ends early, as when its recorder crashes";
-  for (const SourceAccount& source : report.sources)
-    add_unverified_gap(take, source.name, source.last_item_time, get_resume_time(take, next, source.name), kCause);
-  if (report.sources.empty()) add_unverified_gap(take, report.site_name, report.join_time, next_time, kCause);
 }
 
-void add_site_gaps(TakeReport& take, const std::vector<Part>& parts) {
+// Orders a site's parts, and omits each one whose time another covers, as when two recorders have overlapped.
+std::vector<Part> select_needed_parts(std::vector<Part> parts) {
+  std::ranges::stable_sort(parts, {}, [](const Part& part) { return part.get_report().join_time; });
+  std::vector<Part> needed_parts;
+  for (const Part& part : parts) {
+    const PartReport& report = part.get_report();
+    if (!needed_parts.empty()) {
+      const PartReport& previous = needed_parts.back().get_report();
+      const bool has_previous_stop = previous.end_time && previous.stop_time && !previous.is_stop_private;
+      if (has_previous_stop && report.start_time < *previous.stop_time) continue;
+      TakeReport start;
+      add_start_gaps(start, report);
+      const bool has_same_start = report.start_time - previous.start_time <= kMaxStartDelay;
+      if (has_same_start && start.gaps.empty() && report.stop_time) needed_parts.clear();
+    }
+    needed_parts.push_back(part);
+  }
+  return needed_parts;
+}
+
+void add_site_gaps(TakeReport& take, const std::vector<Part>& parts, TimePoint space_stop_time) {
   const PartReport& first = parts.front().get_report();
-  if (first.join_time - first.start_time > kMaxCueDelay)
-    add_unverified_gap(take, first.site_name, first.start_time, first.join_time, "no part covers the start");
+  add_start_gaps(take, first);
   for (size_t index = 0; index < parts.size(); ++index) {
-    const PartReport& report = parts[index].get_report();
     const PartReport* next = index + 1 < parts.size() ? &parts[index + 1].get_report() : nullptr;
-    if (next != nullptr && report.stop_time)
-      add_unverified_gap(take, report.site_name, *report.stop_time, get_resume_time(take, next),
-                         "the take was stopped");
     add_part_gaps(take, parts[index], next);
+    add_end_gaps(take, parts[index].get_report(), next, space_stop_time);
   }
   take.notes.push_back(first.clock_error
                            ? fmt::format("{}'s times are within {:.1f} ms of the clock of the space", first.site_name,
@@ -121,12 +161,14 @@ std::string TakeReport::format_gap(const TakeGap& entry) const {
 
 TakeReport make_take_report(std::span<const PartReport> parts, TimePoint first_item_time, TimePoint last_item_time) {
   TakeReport take{.start_time = first_item_time, .end_time = last_item_time};
-  std::map<SiteId, std::map<int, Part>> site_parts;
+  std::map<SiteId, std::map<std::pair<int, uint64_t>, Part>> site_parts;
+  TimePoint space_stop_time = kDistantPast;  // Of the cue that was sent to all sites.
   std::map<std::string, SiteId> expected_sites;
   for (const PartReport& report : parts) {
     take.take_name = report.take_name;
     take.end_time = std::max(take.end_time, report.stop_time.value_or(report.join_time));
-    Part& part = site_parts[make_site_id(report.site_name)][report.part_number];
+    if (report.stop_time && !report.is_stop_private) space_stop_time = std::max(space_stop_time, *report.stop_time);
+    Part& part = site_parts[make_site_id(report.site_name)][{report.part_number, report.part_id}];
     if (report.is_off_air) take.notes.push_back(fmt::format("{}'s off-air material is included", report.site_name));
     (report.is_off_air ? part.off_air : part.on_air) = &report;
     for (const std::string& name : report.site_names) expected_sites[name] = make_site_id(name);
@@ -137,11 +179,25 @@ TakeReport make_take_report(std::span<const PartReport> parts, TimePoint first_i
   }
   for (const auto& numbered_parts : std::views::values(site_parts)) {
     const auto values = std::views::values(numbered_parts);
-    add_site_gaps(take, {values.begin(), values.end()});
+    add_site_gaps(take, select_needed_parts({values.begin(), values.end()}), space_stop_time);
   }
   std::ranges::stable_sort(take.gaps, {}, &TakeGap::source_name);
   std::ranges::sort(take.notes);
   return take;
+}
+
+std::string describe_part_problem(PartReport part) {
+  if (part.site_names.empty()) return "no gateway has answered";
+  part.site_names = {part.site_name};
+  if (!part.end_time) part.end_time = part.stop_time = part.stop_time.value_or(kNever);
+  std::set<std::string> names;
+  for (const TakeGap& entry : make_take_report({&part, 1}, part.start_time, part.start_time).gaps) {
+    if (entry.gap.kind != GapKind::kWithheld) names.insert(entry.source_name);
+  }
+  for (const SourceAccount& source : part.sources) {
+    if (source.is_silent) names.insert(source.name);
+  }
+  return names.empty() ? "" : fmt::format("gaps in {}", fmt::join(names, ", "));
 }
 
 }  // namespace viewcast::takes

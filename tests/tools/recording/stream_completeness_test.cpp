@@ -26,7 +26,7 @@ class StreamCompletenessTest : public testing::Test {
 
   [[nodiscard]] Capture make_capture(int tick, size_t received_layer_count = 2, bool is_keyframe = true) const {
     Capture capture{.stream = stream, .envelope = envelope, .capture_time = get_tick_time(tick)};
-    capture.envelope.sequence = 1000 + tick;
+    capture.envelope.sequence = sequence_offset + tick;
     std::fill_n(capture.layers.begin(), received_layer_count, Capture::Layer{.is_keyframe = is_keyframe});
     return capture;
   }
@@ -57,6 +57,7 @@ class StreamCompletenessTest : public testing::Test {
   StreamCompleteness completeness{TimePoint()};
   StreamId stream = make_stream("a", 0);
   FrameEnvelope envelope{.epoch = 7, .layer_count = 2};
+  int sequence_offset = 1000;
   Tolerances tolerances;
 };
 
@@ -75,8 +76,28 @@ TEST_F(StreamCompletenessTest, APathFailureWithinTheTimeToJoinFailsTheRecording)
 }
 
 TEST_F(StreamCompletenessTest, ACameraMayStartWithinTheTimeToJoin) {
+  completeness.set_tick_period(kPeriod);
   refuse_stream(0, 20, {.text = "offline", .cause = RefusalCause::kCameraOffline});
+  sequence_offset = -20;
   record_ticks(21, 100);
+  EXPECT_THAT(finish_recording().failures, IsEmpty());
+}
+
+TEST_F(StreamCompletenessTest, ARunningCameraThatIsOutOfReachDuringTheJoinFailsTheRecording) {
+  for (const StreamRefusal& refusal :
+       {StreamRefusal{"offline", RefusalCause::kCameraOffline}, StreamRefusal{"no active gateway answers"}}) {
+    completeness = StreamCompleteness(TimePoint());
+    completeness.set_tick_period(kPeriod);
+    require_streams(0, {stream});
+    refuse_stream(0, 20, refusal);
+    record_ticks(21, 100);
+    EXPECT_THAT(finish_recording().failures, ElementsAre(HasSubstr("unverified from 0.00 to 2.10 s"))) << refusal.text;
+  }
+}
+
+TEST_F(StreamCompletenessTest, AnOutageDuringTheJoinThatTheCacheCoversIsNoGap) {
+  refuse_stream(0, 20, {.text = "no frames", .cause = RefusalCause::kNoFrames});
+  record_ticks(0, 100);
   EXPECT_THAT(finish_recording().failures, IsEmpty());
 }
 

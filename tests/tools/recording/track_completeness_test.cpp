@@ -235,6 +235,31 @@ TEST_F(TrackCompletenessTest, AnUnreachableSiteFailsOnlyAPatternThatMayMatchAnUn
   }
 }
 
+TEST_F(TrackCompletenessTest, AnOutageOfASiteIsInTheAccountsWhileItLastsAndAfterwards) {
+  start_recording({"a/*"});
+  const auto list_site_gaps = [this] {
+    std::vector<SourceAccount> accounts;
+    completeness.append_accounts(accounts);
+    std::vector<std::pair<TimePoint, TimePoint>> intervals;
+    for (const Gap& gap : accounts.back().gaps) intervals.emplace_back(gap.start_time, gap.end_time);
+    return intervals;
+  };
+  record_sites(0s, 1s, {"a"}, {});
+  record_sites(1100ms, 4s, {}, {});
+  EXPECT_THAT(list_site_gaps(), ElementsAre(std::pair(TimePoint(1s), TimePoint(4s))));
+  record_sites(4100ms, 9s, {"a"}, {});
+  EXPECT_THAT(list_site_gaps(), ElementsAre(std::pair(TimePoint(1s), TimePoint(4100ms))));
+}
+
+TEST_F(TrackCompletenessTest, OnlyALongStallOfTheRecorderIsAnOutage) {
+  for (const Duration stall : {TrackCompleteness::kMaxStall, TrackCompleteness::kMaxStall + 1ms}) {
+    start_recording({"a/*"});
+    record_sites(0s, 1s, {"a"}, {});
+    record_sites(1s + stall, kStopTime, {"a"}, {});
+    EXPECT_EQ(finish_recording().failures.empty(), stall == TrackCompleteness::kMaxStall);
+  }
+}
+
 TEST_F(TrackCompletenessTest, ShortOutagesOfASiteAreNotAdded) {
   start_recording({"*/cues"});
   for (const Duration time : {0s, 2s, 4s}) {
