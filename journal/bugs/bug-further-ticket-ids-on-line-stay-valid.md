@@ -1,0 +1,8 @@
+# Bug: ticket ids after a line's first comma are silently not revoked
+
+- **Found by** an independent tester (a model), after the fix for quoted ids.
+- **How it showed.** `revoked_tickets` had the lines `ID,ID` and `EMAIL,ID`. `bundle` and the installer exited with 0 and
+  no warning, and the edge accepted two of the three tickets.
+- **Cause.** `load_revoked_tickets` takes a line's first field, and ignores further fields without quotes.
+- **Fix.** Open.
+- **Test.** `tests/known_issues/cases/further_ticket_ids_on_line_stay_valid.py`, an expected failure.
