@@ -1,5 +1,5 @@
-"""A bundle lists a second ticket key in front of an edge's key. Its installation fails on a disk error at edge.toml, and
-the edge then restarts.
+"""A bundle lists a second ticket key in front of an edge's key. Its installation fails on a disk error at edge.toml,
+and the edge then restarts.
 
 Expected: the edge has its earlier settings or the bundle's, and both accept the first shop's tickets. The control has
 no disk error.
