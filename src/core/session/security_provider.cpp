@@ -11,11 +11,11 @@ bool SecurityProvider::update_revocation_list(ByteSpan signed_list) {
   return list && revocations_.add_list(std::move(*list));
 }
 
-bool SecurityProvider::is_revoked(const PeerCredential& credential) const {
-  if (revocations_.get_serials().empty()) return false;
-  if (is_revoked(credential.serial) || is_revoked_by_record(revocations_.get_serials(), credential.identity))
+bool is_credential_revoked(const RevocationSet& revocations, const PeerCredential& credential) {
+  if (revocations.get_serials().empty()) return false;
+  if (revocations.is_revoked(credential.serial) || is_revoked_by_record(revocations.get_serials(), credential.identity))
     return true;
-  return std::ranges::any_of(revocations_.get_lists(), [&](const RevocationList& list) {
+  return std::ranges::any_of(revocations.get_lists(), [&](const RevocationList& list) {
     return is_revoked_by_legacy_group(list.serials, credential.identity, credential.serial);
   });
 }

@@ -22,6 +22,8 @@ struct PeerCredential {
   CredentialSerial serial = CredentialSerial::kNone;
 };
 
+bool is_credential_revoked(const RevocationSet& revocations, const PeerCredential& credential);
+
 // Protects both directions of one connection. Each direction has its own keys.
 class PacketCipher {
  public:
@@ -80,7 +82,7 @@ class SecurityProvider {
   [[nodiscard]] size_t count_sendable_lists() const;
   [[nodiscard]] const RevocationSet& get_revocations() const { return revocations_; }
   [[nodiscard]] uint64_t get_revocation_version() const { return revocations_.get_version(); }
-  [[nodiscard]] bool is_revoked(const PeerCredential& credential) const;
+  [[nodiscard]] bool is_revoked(const PeerCredential& credential) const { return is_credential_revoked(revocations_, credential); }
   // Misses a credential that is revoked only by name; see revocation_record.h.
   [[nodiscard]] bool is_revoked(CredentialSerial serial) const { return revocations_.is_revoked(serial); }
 

@@ -28,8 +28,9 @@ void GatewayBrowsers::set_budget(const LastHopBudget& budget) {
 }
 
 void GatewayBrowsers::advance(TimePoint now) {
-  if (!poll_timer_.poll_expiry(now)) return;
-  check_credentials();
+  const bool is_poll_due = poll_timer_.poll_expiry(now);
+  if (is_poll_due || revocations_.get_version() != thread_.security.get_revocation_version()) check_credentials();
+  if (!is_poll_due) return;
   if (!is_status_pending_.exchange(true)) request_status(listing_timer_.poll_expiry(now));
   // A refused browser retries every few seconds.
   const uint64_t mismatch_count = hub_.get_status().statistics.version_mismatch_count;
@@ -56,6 +57,8 @@ void GatewayBrowsers::request_status(bool lists_sessions) {
 
 void GatewayBrowsers::check_credentials() {
   const std::scoped_lock lock(mutex_);
+  if (revocations_.get_version() != thread_.security.get_revocation_version())
+    revocations_ = thread_.security.get_revocations();
   bool has_ended_access = false;
   std::erase_if(accesses_, [&](const auto& entry) {
     const std::shared_ptr<Access> access = entry.second.lock();
@@ -69,10 +72,9 @@ void GatewayBrowsers::check_credentials() {
   if (has_ended_access) hub_.post_access_check();
 }
 
-bool GatewayBrowsers::is_known_valid(const Credential& credential) const {
+bool GatewayBrowsers::is_revoked(const Credential& credential) const {
   const std::scoped_lock lock(mutex_);
-  const auto entry = accesses_.find(credential.get_serial());
-  return entry != accesses_.end() && !entry->second.expired();
+  return is_credential_revoked(revocations_, {credential.get_identity(), credential.get_serial()});
 }
 
 std::function<bool()> GatewayBrowsers::make_access_check(const Credential& credential) {

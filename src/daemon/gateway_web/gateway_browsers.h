@@ -43,8 +43,8 @@ class GatewayBrowsers final : LastHopSink {
                                                  bool is_guest, WebSocketNotifier notify);
   // The result returns false once `credential` has expired or is revoked.
   std::function<bool()> make_access_check(const Credential& credential);
-  // Whether an open session has `credential`, and the gateway's thread has lately found it valid.
-  [[nodiscard]] bool is_known_valid(const Credential& credential) const;
+  // It reads a copy of the revocations, and so never waits for a turn of the gateway's thread.
+  [[nodiscard]] bool is_revoked(const Credential& credential) const;
 
   // Thread-safe.
   [[nodiscard]] ViewerHubStatus get_status() const { return hub_.get_status(); }
@@ -71,6 +71,7 @@ class GatewayBrowsers final : LastHopSink {
   uint64_t logged_mismatch_count_ = 0;
 
   mutable std::mutex mutex_;
+  RevocationSet revocations_ = thread_.security.get_revocations();  // Only the gateway's thread writes it.
   std::map<CredentialSerial, std::weak_ptr<Access>> accesses_;
 };
 

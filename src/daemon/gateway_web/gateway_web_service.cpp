@@ -72,8 +72,7 @@ std::variant<Credential, HttpResponse> GatewayWebService::admit_browser(const Ht
     return make_text_response(
         401, fmt::format("the access of {} expired at {}", format_identity(identity), format_utc_time(*expiry_time)));
   }
-  // The check waits for the gateway's thread, and every browser's frames with it.
-  if (!browsers_.is_known_valid(*credential) && is_revoked_({identity, credential->get_serial()})) {
+  if (browsers_.is_revoked(*credential)) {
     return make_text_response(401, fmt::format("the access of {} is revoked", format_identity(identity)));
   }
   return *credential;

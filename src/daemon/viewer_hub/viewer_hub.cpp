@@ -174,7 +174,7 @@ void ViewerHub::request_turn() {
   if (!std::exchange(is_turn_requested_, true)) loop_.post_task([this] { run_turn(); });
 }
 
-void ViewerHub::run_turn() {
+void ViewerHub::run_turn() noexcept {
   is_turn_requested_ = false;
   const TimePoint now = read_process_clock();
   apply_postings(now);

@@ -70,7 +70,8 @@ class ViewerHub {
 
   void add_posting(Posting posting);
   void request_turn();
-  void run_turn();
+  // An exception ends the process. The loop would continue without the rest of the inputs, such as a new air state.
+  void run_turn() noexcept;
   void apply_postings(TimePoint now);
   void measure_load(TimePoint now);
   void check_access(TimePoint now);

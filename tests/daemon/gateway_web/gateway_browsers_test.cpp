@@ -55,6 +55,24 @@ class ServedBrowser final : Endpoint, HttpApplication, BrowserSockets {
     return result;
   }
 
+  // Revokes one of two credentials, and then blocks the gateway's thread. Returns is_revoked of both during the block.
+  std::pair<bool, bool> check_revocation_during_stall() {
+    const Credential revoked = authority_.issue_credential({Role::kViewer, "nyc", 0, "lost"});
+    const Credential valid = authority_.issue_credential({Role::kViewer, "nyc", 0, "wall"});
+    const auto is_stalled = std::make_shared<std::promise<void>>();
+    std::promise<void> may_resume;
+    host_.post_task([&, is_stalled, resumption = may_resume.get_future().share()](TimePoint now) {
+      gateway_.update_revocation_list(now, authority_.sign_revocation_list(1, std::array{revoked.get_serial()}));
+      advance(now);
+      is_stalled->set_value();
+      resumption.wait();
+    });
+    is_stalled->get_future().wait();
+    const std::pair results(browsers_.is_revoked(revoked), browsers_.is_revoked(valid));
+    may_resume.set_value();
+    return results;
+  }
+
   // Both are for the listener's thread.
   ViewerCore* get_core() { return viewer_.get_core(); }
   [[nodiscard]] const std::optional<std::string>& get_error() const { return error_; }
@@ -116,6 +134,10 @@ TEST(GatewayBrowsers, ABrowserGetsTheGatewaysRoleLayoutAndStatusOfItsView) {
     return event &&
            (event->detail.cause == RefusalCause::kCameraOffline || event->detail.cause == RefusalCause::kOffAir);
   }));
+}
+
+TEST(GatewayBrowsers, TheRevocationCheckIsExactWhileTheGatewaysThreadStalls) {
+  EXPECT_EQ(ServedBrowser().check_revocation_during_stall(), std::pair(true, false));
 }
 
 TEST(GatewayBrowsers, ASessionEndsWhenItsCredentialExpires) {
