@@ -83,6 +83,7 @@ std::optional<bool> check_topic_authorization(PeerKind kind, Topic topic) {
     case Topic::kStatusRequest:
     case Topic::kStatusReport:
       return kind == PeerKind::kSibling || kind == PeerKind::kRemoteGateway;
+    case Topic::kServerRevocationDigest:
     case Topic::kSpaceTiming:
     case Topic::kViewStatus:
     case Topic::kSpaceLayout:

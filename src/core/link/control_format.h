@@ -13,6 +13,15 @@ namespace viewcast {
 inline constexpr size_t kStateFragmentSize = 1100;
 inline constexpr uint8_t kMaxBaseDistance = 16;
 
+constexpr bool is_revocation_list_topic(Topic topic) {
+  return topic == Topic::kRevocationList || topic == Topic::kDivergentRevocationLists;
+}
+
+// Whether the topic carries what a studio has captured.
+constexpr bool is_content_topic(Topic topic) {
+  return topic == Topic::kDataPacket || topic == Topic::kDataRepair || topic == Topic::kDancerPositions;
+}
+
 // Ends the chunks: the rest of the packet is filler.
 struct PaddingChunk {
   bool is_mtu_probe = false;

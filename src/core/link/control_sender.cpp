@@ -57,6 +57,7 @@ void ControlSender::receive_ack(TimePoint now, const FragmentId& id) {
   if (id.index == 0 && state.bases.contains(id.version)) state.base_version = std::max(state.base_version, id.version);
   if (id.version != state.version || id.index >= state.fragments.size()) return;
   state.fragments[id.index].due_time = kNever;
+  if (is_revocation_list_topic(id.topic)) list_timeout_time_ = kNever;
   size_t& index = state.first_unacknowledged_index;
   while (index < state.fragments.size() && state.fragments[index].due_time == kNever) ++index;
   if (state.fragments.size() > kFragmentWindowSize) {
@@ -69,9 +70,23 @@ TimePoint ControlSender::write_due_chunks(TimePoint now, ControlWriter& writer) 
   if (now < next_due_time_) return next_due_time_;
   next_due_time_ = write_events(now, writer);
   for (auto& [topic, state] : states_) {
+    if (is_data_blocked_ && is_content_topic(topic)) continue;
     next_due_time_ = std::min(next_due_time_, write_fragments(now, topic, state, writer));
   }
   return next_due_time_;
+}
+
+void ControlSender::set_data_blocked(TimePoint now, bool is_blocked) {
+  if (std::exchange(is_data_blocked_, is_blocked) == is_blocked) return;
+  next_due_time_ = now;
+  path_.request_timer(now);
+}
+
+bool ControlSender::has_unacknowledged_list() const {
+  return std::ranges::any_of(std::array{Topic::kRevocationList, Topic::kDivergentRevocationLists}, [this](Topic topic) {
+    const auto state = states_.find(topic);
+    return state != states_.end() && state->second.first_unacknowledged_index < state->second.fragments.size();
+  });
 }
 
 TimePoint ControlSender::write_fragments(TimePoint now, Topic topic, State& state, ControlWriter& writer) {
@@ -96,12 +111,15 @@ void ControlSender::write_fragment(TimePoint now, Topic topic, State& state, siz
   const ByteSpan bytes = delta ? *delta : rest.first(std::min(rest.size(), kStateFragmentSize));
   if (!state.is_urgent) path_.record_deferrable_packet(now, bytes.size());
   if (fragment.send_count++ == 0) fragment.copy_count = state.is_urgent ? choose_copy_count(now, bytes.size()) : 1;
+  const bool is_list = is_revocation_list_topic(topic);
+  const bool is_urgent = state.is_urgent || (is_list && is_data_blocked_);
   writer.add_chunk(StateChunk{.id = {topic, state.version, static_cast<uint16_t>(index)},
                               .fragment_count = static_cast<uint16_t>(state.fragments.size()),
-                              .is_urgent = state.is_urgent,
+                              .is_urgent = is_urgent,
                               .base_distance = static_cast<uint8_t>(delta ? state.version - state.base_version : 0),
                               .bytes = bytes});
-  fragment.due_time = now + get_resend_delay(state.is_urgent, fragment);
+  fragment.due_time = now + get_resend_delay(is_urgent, fragment);
+  if (is_list) list_timeout_time_ = std::min(list_timeout_time_, fragment.due_time);
 }
 
 std::optional<ByteVector> ControlSender::encode_delta(const State& state) {

@@ -32,6 +32,14 @@ class ControlSender {
   // Returns when a chunk is next due.
   TimePoint write_due_chunks(TimePoint now, ControlWriter& writer);
 
+  // These four are for the RevocationGate. While data is blocked, no state of a content topic leaves, and the fragments
+  // of revocation lists are marked as urgent, which tells the peer of the block.
+  void set_data_blocked(TimePoint now, bool is_blocked);
+  [[nodiscard]] bool is_data_blocked() const { return is_data_blocked_; }
+  [[nodiscard]] bool has_unacknowledged_list() const;
+  // Whether no fragment of a list has been acknowledged for a retransmission timeout after one was sent.
+  [[nodiscard]] bool has_list_timed_out(TimePoint now) const { return now >= list_timeout_time_; }
+
  private:
   struct Transmission {
     TimePoint due_time = kDistantPast;  // kNever once it is acknowledged.
@@ -66,6 +74,8 @@ class ControlSender {
   std::deque<Event> events_;
   uint64_t last_event_sequence_ = 0;
   TimePoint next_due_time_ = kNever;
+  TimePoint list_timeout_time_ = kNever;
+  bool is_data_blocked_ = false;
 };
 
 }  // namespace viewcast

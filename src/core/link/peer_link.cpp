@@ -32,7 +32,9 @@ void PeerLink::receive_packet(TimePoint now, uint64_t packet_number, ByteSpan pa
     const PacketKind kind = is_padding_packet(packet) ? PacketKind::kProbe : PacketKind::kControl;
     path_.record_received_packet(now, packet_number, packet.size(), kind);
     loss_detector_.record_packet(now, packet_number);
-    return receive_control_packet(now, packet);
+    receive_control_packet(now, packet);
+    if (revocation_gate_.is_closed() && path_.is_open()) advance_revocation_gate(now);
+    return;
   }
   path_.record_received_packet(now, packet_number, packet.size(), PacketKind::kFrame);
   // Without the clock offset a symbol cannot be used. It is reported as lost instead.
@@ -61,11 +63,28 @@ void PeerLink::receive_chunk(TimePoint now, const ControlChunk& chunk) {
   if (const auto* ack = std::get_if<MtuAckChunk>(&chunk)) return mtu_prober_.receive_ack(*ack);
   if (!is_connected_) return;  // The peer repeats a value that is not acknowledged.
   if (const auto* state = std::get_if<StateChunk>(&chunk)) {
-    if (const auto value = control_receiver_.receive_state(now, *state)) {
-      host_.listener.on_message(now, path_.get_peer(), state->id.topic, *value);
-    }
+    receive_state(now, *state);
   } else if (const auto* event = std::get_if<EventChunk>(&chunk); event && control_receiver_.receive_event(*event)) {
     host_.listener.on_message(now, path_.get_peer(), event->topic, event->bytes);
+  }
+}
+
+void PeerLink::receive_state(TimePoint now, const StateChunk& chunk) {
+  const auto value = control_receiver_.receive_state(now, chunk);
+  if (!value || revocation_gate_.receive_state(chunk.id.topic, *value)) return;
+  const uint64_t revocation_version = host_.security.get_revocation_version();
+  host_.listener.on_message(now, path_.get_peer(), chunk.id.topic, *value);
+  host_.context.has_overdue_list |= chunk.is_urgent && revocation_version != host_.security.get_revocation_version();
+}
+
+void PeerLink::advance_revocation_gate(TimePoint now) {
+  for (const RevocationGate::DeferredData& data : revocation_gate_.advance(now)) {
+    if (const auto* deferred = std::get_if<RevocationGate::DeferredFrame>(&data.item)) {
+      send_frame(now, deferred->frame, deferred->options);
+    } else {
+      const auto& event = std::get<RevocationGate::DeferredEvent>(data.item);
+      send_event(now, event.topic, event.bytes, event.is_redundant);
+    }
   }
 }
 
@@ -78,9 +97,11 @@ void PeerLink::receive_feedback(TimePoint now, ByteSpan block) {
   if (is_connected_ || !capacity.is_path_ready(path_.get_id())) return;
   is_connected_ = true;
   host_.listener.on_peer_connected(now, path_.get_peer(), identity_);
+  revocation_gate_.follow_lists(now, /*should_close=*/true);
 }
 
 void PeerLink::run_timers(TimePoint now, bool is_feedback_due) {
+  advance_revocation_gate(now);
   ControlWriter& writer = host_.writer;
   writer.begin_packets(now, path_);
   if (host_.context.capacity.is_feedback_due(now, path_.get_id()) || is_feedback_due || now >= get_heartbeat_time())
@@ -125,6 +146,7 @@ void PeerLink::seed_path(TimePoint now, const PathSeed& seed) {
 }
 
 void PeerLink::send_frame(TimePoint now, const FramePointer& frame, const SendOptions& options) {
+  if (revocation_gate_.is_closed()) return revocation_gate_.defer_frame(frame, options);
   FrameStore::Entry* entry = host_.context.store.find_entry(frame->get_info());
   if (entry == nullptr) return host_.context.statistics.count_drop(DropCause::kSendDeadline);
   const auto position = std::ranges::lower_bound(entry->recipients, path_.get_peer());
@@ -133,7 +155,14 @@ void PeerLink::send_frame(TimePoint now, const FramePointer& frame, const SendOp
   frame_sender_.add_frame(now, frame, options);
 }
 
+void PeerLink::send_event(TimePoint now, Topic topic, ByteSpan event, bool is_redundant) {
+  if (revocation_gate_.is_closed() && is_content_topic(topic))
+    return revocation_gate_.defer_event(now, topic, event, is_redundant);
+  control_sender_.send_event(now, topic, event, is_redundant);
+}
+
 void PeerLink::cancel_track(TrackId track) {
+  revocation_gate_.cancel_track(track);
   frame_sender_.get_decode_state().remove_track(track);
   cancel_transfers([&](const Transfer& transfer) {
     return transfer.sender == &frame_sender_ && transfer.frame->get_info().track == track &&

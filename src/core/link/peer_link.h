@@ -6,6 +6,7 @@
 #include "core/link/frame_receiver.h"
 #include "core/link/frame_sender.h"
 #include "core/link/loss_detector.h"
+#include "core/link/revocation_gate.h"
 #include "core/link/send_queue.h"
 #include "core/link/transport.h"
 
@@ -19,6 +20,7 @@ class PeerLink {
     ControlWriter& writer;
     TransportListener& listener;
     FrameReceiverListener& frame_listener;
+    const SecurityProvider& security;
   };
 
   PeerLink(TimePoint now, const Host& host, PeerId peer, Identity identity, PathKind kind);
@@ -34,6 +36,7 @@ class PeerLink {
   void set_probing(TimePoint now, bool is_enabled);
   void seed_path(TimePoint now, const PathSeed& seed);
   void send_frame(TimePoint now, const FramePointer& frame, const SendOptions& options);
+  void send_event(TimePoint now, Topic topic, ByteSpan event, bool is_redundant);
   void cancel_track(TrackId track);
   [[nodiscard]] PeerDecodeState& get_decode_state() { return frame_sender_.get_decode_state(); }
 
@@ -43,6 +46,7 @@ class PeerLink {
   [[nodiscard]] PathStatus get_status(TimePoint now) const;
   [[nodiscard]] PeerPath& get_path() { return path_; }
   [[nodiscard]] ControlSender& get_control_sender() { return control_sender_; }
+  [[nodiscard]] RevocationGate& get_revocation_gate() { return revocation_gate_; }
 
  private:
   // A transfer stays in its queue when PeerPath::uses_uplink changes.
@@ -52,6 +56,8 @@ class PeerLink {
   }
   void receive_control_packet(TimePoint now, ByteSpan packet);
   void receive_chunk(TimePoint now, const ControlChunk& chunk);
+  void receive_state(TimePoint now, const StateChunk& chunk);
+  void advance_revocation_gate(TimePoint now);
   void receive_feedback(TimePoint now, ByteSpan block);
   [[nodiscard]] TimePoint get_heartbeat_time() const;
 
@@ -65,6 +71,7 @@ class PeerLink {
   LossDetector loss_detector_{path_};
   ControlSender control_sender_{path_};
   ControlReceiver control_receiver_{path_};
+  RevocationGate revocation_gate_{path_, control_sender_, host_.security};
   SendQueue local_queue_;
   SendQueue& uplink_queue_;
   FrameSender frame_sender_;

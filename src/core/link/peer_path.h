@@ -34,6 +34,7 @@ struct LinkContext {
   DeferrableBudget deferrable_budget;
   DeltaCodec delta_codec;
   bool is_delta_coding = true;
+  bool has_overdue_list = false;  // A new revocation list has arrived through a peer's closed RevocationGate.
   ViewerBatching viewer_batching = ViewerBatching::kOff;
   // A large audience allocates 100,000 transfers a second, and frees them once they have left the CPU cache.
   std::pmr::unsynchronized_pool_resource transfer_pool;

@@ -15,16 +15,17 @@ namespace viewcast {
 
 class Transport::Implementation final : public SessionListener, public FrameReceiverListener {
  public:
-  Implementation(const TransportConfig& initial_config, SecurityProvider& security, DatagramSink& sink,
+  Implementation(const TransportConfig& initial_config, SecurityProvider& security_provider, DatagramSink& sink,
                  TransportListener& transport_listener)
       : config(initial_config),
+        security(security_provider),
         site(security.get_identity().get_site_id()),
         is_viewer(security.get_identity().role == Role::kViewer),
         is_edge(security.get_identity().role == Role::kEdge),
         listener(transport_listener),
         datagram_sink(sink),
         sessions({.seed = config.seed, .first_packet_number = config.first_packet_number, .protocol = config.protocol},
-                 security, sink, *this),
+                 security_provider, sink, *this),
         capacity({.uplink_capacity = config.uplink_capacity,
                   .downlink_capacity = config.downlink_capacity,
                   .uplink_limit = config.uplink_limit,
@@ -49,7 +50,7 @@ class Transport::Implementation final : public SessionListener, public FrameRece
     // A viewer may use an edge of another site. That path is a last hop too, whose clock error each frame must state.
     const bool is_last_hop = (is_viewer && identity.role == Role::kEdge) || (is_edge && identity.role == Role::kViewer);
     const PathKind kind = identity.get_site_id() == site || is_last_hop ? PathKind::kLocal : PathKind::kRemote;
-    const PeerLink::Host host{context, uplink_queue, writer, listener, *this};
+    const PeerLink::Host host{context, uplink_queue, writer, listener, *this, security};
     links[peer] = std::make_unique<PeerLink>(now, host, peer, identity, kind);
     site_links[identity.get_site_id()].push_back(links[peer].get());
     listener.on_peer_authenticated(identity);
@@ -136,12 +137,23 @@ class Transport::Implementation final : public SessionListener, public FrameRece
     return now;
   }
 
+  void follow_revocations(TimePoint now) {
+    const uint64_t version = security.get_revocation_version();
+    if (std::exchange(revocation_version, version) == version) return;
+    const bool is_overdue = std::exchange(context.has_overdue_list, false);
+    for (const auto& [peer, link] : links) {
+      if (link->is_connected())
+        link->get_revocation_gate().follow_lists(now, is_overdue && link->get_path().get_role() == Role::kEdge);
+    }
+  }
+
   TimePoint advance(TimePoint now) {
     latest_time = now;
     capacity.start_turn(now, datagram_sink.get_send_delay());
     TimePoint next_time = sessions.advance(now);
     capacity.record_handshake_total(now, sessions.get_counters().handshake_byte_count);
     closed_links.clear();
+    follow_revocations(now);
     store.evict_frames(now);
     while (const auto peer = capacity.poll_due_feedback(now))
       request_turn(now, {.peer = *peer, .is_feedback_due = true});
@@ -158,6 +170,8 @@ class Transport::Implementation final : public SessionListener, public FrameRece
   }
 
   TransportConfig config;
+  const SecurityProvider& security;
+  uint64_t revocation_version = 0;  // As the links' gates know it.
   SiteId site;
   bool is_viewer;
   bool is_edge;
@@ -234,8 +248,7 @@ void Transport::send_event(TimePoint now, PeerId peer, Topic topic, ByteSpan eve
   if (implementation_->is_in_process(peer))
     return implementation_->in_process_receiver->receive_message(peer, topic, event);
   if (event.size() > kMaxEventSize) return implementation_->statistics.count_drop(DropCause::kMessageOversized);
-  if (auto* link = implementation_->find_link(peer))
-    link->get_control_sender().send_event(now, topic, event, is_redundant);
+  if (auto* link = implementation_->find_link(peer)) link->send_event(now, topic, event, is_redundant);
 }
 
 FramePointer Transport::create_frame(const FrameInfo& info, ByteSpan header, ByteSpan payload) {
@@ -353,6 +366,11 @@ TimePoint Transport::get_acknowledged_send_time(PeerId peer) const {
   auto* link = implementation_->find_link(peer);
   return link != nullptr ? implementation_->capacity.get_acknowledged_send_time(link->get_path().get_id())
                          : kDistantPast;
+}
+
+bool Transport::awaits_revocation_list(PeerId peer) const {
+  auto* link = implementation_->find_link(peer);
+  return link != nullptr && link->get_revocation_gate().awaits_peer_list();
 }
 
 void Transport::request_acknowledgement(TimePoint now, PeerId peer) {

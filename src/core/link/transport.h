@@ -2,7 +2,8 @@
 // Gateways, cameras and viewers all use it.
 //
 // Frames are forwarded packet by packet: send_frame accepts a frame that is still arriving, and each hop cuts it into
-// packets for its own MTU and adds its own loss repair. Queues form here, where priority is known.
+// packets for its own MTU and adds its own loss repair. Queues form here, where priority is known. Between gateways and
+// edges, data waits for a revocation list that is overdue (revocation_gate.h).
 #pragma once
 
 #include <memory>
@@ -149,6 +150,8 @@ class Transport final : public Endpoint {
   // Of the newest packet that `peer` has acknowledged. It does so with its next heartbeat, or at once on request.
   [[nodiscard]] TimePoint get_acknowledged_send_time(PeerId peer) const;
   void request_acknowledgement(TimePoint now, PeerId peer);
+  // Whether `peer` has announced revocations that this process lacks, and its first list has not arrived yet.
+  [[nodiscard]] bool awaits_revocation_list(PeerId peer) const;
   // What frames may use, after control traffic. Like PathStatus::capacity, it is lower while a backlog stands.
   [[nodiscard]] BitRate get_uplink_capacity() const;
   [[nodiscard]] BitRate get_downlink_capacity() const;

@@ -34,7 +34,7 @@ void StartBarrier::advance(TimePoint now) {
   report_.revocation_version = security_.get_revocation_version();
   report_.site_count = directory_.get_entries().size();
   if (report_.awaits_revocations) update_wait();
-  report_.awaits_revocations &= now < start_time_ + kRevocationTimeout;
+  if (report_.awaits_revocations) report_.awaits_revocations = now < start_time_ + get_wait_timeout();
   report_.awaits_peers &= report_.awaits_revocations && !report_.has_every_site_answered;
   report_.has_every_site_answered &= now < start_time_ + kJointStartWindow;
   update_replacement(now);
@@ -47,6 +47,13 @@ void StartBarrier::advance(TimePoint now) {
   for (const auto& [peer, entry] : context_.peers) {
     if (!entry.is_client()) send_report(now, peer);
   }
+}
+
+Duration StartBarrier::get_wait_timeout() const {
+  const auto is_sending_list = [this](const auto& entry) {
+    return !entry.second.is_client() && context_.transport.awaits_revocation_list(entry.first);
+  };
+  return std::ranges::any_of(context_.peers, is_sending_list) ? kListTransferTimeout : kRevocationTimeout;
 }
 
 void StartBarrier::update_replacement(TimePoint now) {

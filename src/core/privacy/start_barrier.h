@@ -3,7 +3,7 @@
 // - when a sibling that has ended its own wait has answered;
 // - when every known sibling and site has answered, and each of those has reached its own peers;
 // - when every sibling has answered, and another site that started at the same time has reached every known site; or
-// - at kRevocationTimeout.
+// - at kRevocationTimeout, or at kListTransferTimeout while a peer is still sending a newer list.
 //
 // The answer is a peer's StartReport. It counts once this gateway also has the revocations and the sites that it
 // announces, and a sibling's AirReport, because those arrive in other messages.
@@ -43,6 +43,8 @@ class StartBarrier {
  public:
   // A session to another site opens within this time, at a round trip of 360 ms.
   static constexpr Duration kRevocationTimeout = 1800ms;
+  // The largest list takes 17 s at the lowest rate of a DeferrableBudget.
+  static constexpr Duration kListTransferTimeout = 20s;
   // A site that only dials out takes this long to notice the restart and dial again.
   static constexpr Duration kJointStartWindow = 5s;
   // While its successor runs, a replaced gateway gets a notice for each dial, about every 2 s.
@@ -70,6 +72,7 @@ class StartBarrier {
  private:
   void send_report(TimePoint now, PeerId peer);
   void update_wait();
+  [[nodiscard]] Duration get_wait_timeout() const;
   void update_replacement(TimePoint now);
   // With covers_directory, every site in the directory counts as if it were among `peers`.
   [[nodiscard]] bool covers_known_peers(const std::vector<PeerId>& peers, bool covers_directory = false) const;

@@ -82,7 +82,9 @@ class SecurityProvider {
   [[nodiscard]] size_t count_sendable_lists() const;
   [[nodiscard]] const RevocationSet& get_revocations() const { return revocations_; }
   [[nodiscard]] uint64_t get_revocation_version() const { return revocations_.get_version(); }
-  [[nodiscard]] bool is_revoked(const PeerCredential& credential) const { return is_credential_revoked(revocations_, credential); }
+  [[nodiscard]] bool is_revoked(const PeerCredential& credential) const {
+    return is_credential_revoked(revocations_, credential);
+  }
   // Misses a credential that is revoked only by name; see revocation_record.h.
   [[nodiscard]] bool is_revoked(CredentialSerial serial) const { return revocations_.is_revoked(serial); }
 

@@ -14,6 +14,7 @@ enum class Topic : uint8_t {
   kTimeReference = 4,   // state: TimeReference
   // state: DivergentRevocationLists, those with serials that kRevocationList lacks
   kDivergentRevocationLists = 5,
+  kServerRevocationDigest = 6,  // state, between the Transports of gateways and edges: RevocationDigest
   // Viewer and gateway.
   kViewRequest = 8,     // state: ViewRequest
   kViewStatus = 9,      // state: ViewStatus

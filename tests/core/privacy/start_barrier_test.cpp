@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "core/base/random.h"
 #include "core/forest/source_routing/routing_messages.h"
 #include "core/gateway/gateway_network.h"
 
@@ -70,6 +71,19 @@ TEST_F(StartBarrierTest, LastsUntilItsTimeoutIfOneOfTwoSitesAnswers) {
   publish_frames(1s);
   EXPECT_FALSE(inside_viewer_->frame_counts.empty());
   EXPECT_FALSE(guest_->frame_counts.empty());
+}
+
+TEST_F(StartBarrierTest, OutlastsItsTimeoutWhileAPeerIsSendingANewerList) {
+  std::vector serials{get_simulated_serial({Role::kViewer, "site0", 0, "guest", {.site_names = {"site0"}}})};
+  for (Random random(1); serials.size() < 90'000;) serials.push_back(CredentialSerial{random.draw_bits()});
+  GatewayNode& informed = network_.start_gateway(1, make_config(1));
+  ASSERT_TRUE(informed.gateway.update_revocation_list(informed.get_time(), make_simulated_revocation_list(1, serials)));
+  start_studio();
+  publish_frames(StartBarrier::kRevocationTimeout + 500ms);
+  ASSERT_NE(guest_->gateway, PeerId::kNone);
+  publish_frames(8s);
+  EXPECT_FALSE(inside_viewer_->frame_counts.empty());
+  EXPECT_TRUE(guest_->frame_counts.empty());
 }
 
 TEST_F(StartBarrierTest, OffersItsUplinkToOtherSitesOnlyAfterItHasEnded) {
