@@ -19,6 +19,7 @@ class PagePublisher extends EventTarget {
   isAuthorized = false;
   /** The site is off the air, so the page's messages stay inside its studio. */
   isOffAir = false;
+  siteName = "";
   readonly #trackNames = new Set<string>();
   /** By URL. */
   readonly #sockets = new Map<string, PublisherSocket>();
@@ -39,7 +40,8 @@ class PagePublisher extends EventTarget {
   }
 
   /** Call it with each status of the viewer. */
-  updateStatus({ gateways, hasGateways }: ViewerStatus): void {
+  updateStatus({ gateways, hasGateways, siteName }: ViewerStatus): void {
+    this.siteName = siteName || this.siteName;
     const hasChanged = JSON.stringify(gateways) !== JSON.stringify(this.#gateways);
     this.#gateways = gateways;
     const token = loadToken();
