@@ -13,10 +13,8 @@ travel by `rsync` or any other copy. Serving them from the recorder would have n
 `ssh` already does, and the deployment guide assumes `ssh`.
 
 **A cue is state.** It names the take or `null`, and each recorder repeats the latest one with its age. That repairs a missed cue and a
-restart with one rule. Ages replace absolute times, because a page's clock can be minutes off. A repeated cue must be 1 s later than the
-known one, since the recorders' estimates of one cue differ, and a repeated start could otherwise undo a stop that followed at once.
-A recorder stores no state: one that resumed from its disk would record an empty studio after a power cut. The only recorder of a space
-therefore does not resume by itself.
+restart with one rule. Ages replace absolute times, because a page's clock can be minutes off. Ordering the cues by those ages alone, and
+storing no state, both failed: see [the take's state](take-state.md).
 
 **Off-air material goes to another directory.** A mark inside one file would leave the studio with the first `rsync`. The merge also
 refuses such a file by its content, whatever its name. A part's layout has no dancer positions, which may come from an off-air track.

@@ -9,11 +9,21 @@ const OFF_AIR = { siteName: "nyc", isOffAir: true };
 
 function makeStatus(states: Record<string, TrackInfo["state"]> = { nyc: "available", lon: "available" }): TakeStatus {
   const status = new TakeStatus();
-  status.recorders = Object.entries(states).map(([site, state]) => ({ track: `${site}/recorder`, format: "json", state, routeDelayMs: 0 }));
+  status.recorders = Object.entries(states).map(([site, state]) => ({
+    track: `${site}/recorder`,
+    format: "json",
+    state,
+    routeDelayMs: 0,
+  }));
   return status;
 }
 
-function sendStatus(status: TakeStatus, site: string, take: string | null, { sequence = 1n, timeMs = 0, isPrivate = false } = {}): void {
+function sendStatus(
+  status: TakeStatus,
+  site: string,
+  take: string | null,
+  { sequence = 1n, timeMs = 0, isPrivate = false } = {},
+): void {
   const part = { phase: take ? "recording" : "idle", take: take ?? "", problem: "", sites: ["lon", "nyc"] };
   const payload = new TextEncoder().encode(JSON.stringify({ take, is_private: isPrivate, part }));
   status.receiveMessage({ track: `${site}/recorder`, payload, sequence }, timeMs);

@@ -232,6 +232,10 @@ void test("three studios record takes, which merge, play and export", async (con
       await page.goto(`${url}/?streams=1&panels=details`);
       await page.getByRole("button", { name: "Point" }).click();
       await waitForTrack(true);
+      // The track is listed before its first message.
+      await waitUntil("the part has a message of page-view", () =>
+        Promise.resolve(readMessages(getPath(`takes/on-air/${name}/home-1.mcap`)).has("home/page-view")),
+      );
       await page.close();
       await waitForTrack(false);
     }
@@ -240,6 +244,31 @@ void test("three studios record takes, which merge, play and export", async (con
     assert.equal(merge.exitCode, 0, merge.output);
     assert.ok(readMessages(getPath("director.mcap")).has("home/page-view"));
   });
+
+  await context.test(
+    "off the air, a page in the studio controls a private take, and a remote one is refused",
+    async (pageContext) => {
+      const browser = await launchBrowser();
+      pageContext.after(() => browser.close());
+      await space.runCommand("credential", "issue", "space", "viewer", "home/anna", "--director");
+      const link = await space.runCommand("credential", "link", "space/credentials/home/viewer-anna.pem", url);
+      const [local, remote] = [await openPage(browser), await openPage(browser)];
+      await local.goto(`${url}/?streams=1`);
+      await remote.goto(`${url}/?streams=1${/#token=\S+/.exec(link.output)?.[0]}`);
+      assert.equal((await space.runCommand("air", "off", url)).exitCode, 0);
+      await remote.getByText("home: off the air.").waitFor();
+      await remote.getByRole("button", { name: "Record" }).click();
+      await remote.getByText("The take was not started: home was off the air").waitFor();
+      await local.getByRole("button", { name: "Record" }).click();
+      const text = await local.getByText(/home: recording/).textContent();
+      const name = /home: recording ([\w-]+)/.exec(text ?? "")?.[1] ?? "";
+      await local.getByRole("button", { name: "Stop recording" }).click();
+      await local.getByText(`home: finished ${name}`).waitFor();
+      assert.equal((await space.runCommand("air", "on", url)).exitCode, 0);
+      await space.waitForStatus("finished");
+      assert.ok(!readdirSync(getPath("takes/on-air")).includes(name));
+    },
+  );
 
   await context.test(
     "the viewer page's button starts a take, and stops it after its gateway has crashed",

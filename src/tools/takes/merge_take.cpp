@@ -10,6 +10,7 @@
 #include "core/base/identifiers.h"
 #include "tools/recording/recording_file.h"
 #include "tools/recording/recording_sink.h"
+#include "tools/takes/duplicate_filter.h"
 #include "tools/takes/part_report.h"
 #include "tools/takes/take_commands.h"
 
@@ -98,7 +99,7 @@ std::set<fs::path> list_input_files(const std::vector<fs::path>& inputs) {
 }
 
 void check_inputs(const std::list<InputFile>& files, bool includes_off_air) {
-  std::map<std::tuple<std::string, int, bool>, fs::path> part_paths;
+  std::map<std::tuple<std::string, int, uint64_t, bool>, fs::path> part_paths;
   const auto describe_take = [](const InputFile& file) {
     return file.first_report ? "a part of " + file.first_report->take_name : "no part of a take";
   };
@@ -119,7 +120,7 @@ void check_inputs(const std::list<InputFile>& files, bool includes_off_air) {
                                    file.path.string(), report.site_name));
     }
     const auto [entry, is_new] =
-        part_paths.try_emplace({report.site_name, report.part_number, report.is_off_air}, file.path);
+        part_paths.try_emplace({report.site_name, report.part_number, report.part_id, report.is_off_air}, file.path);
     if (!is_new)
       throw InputError(fmt::format("{} and {} are the same part", entry->second.string(), file.path.string()));
   }
@@ -158,7 +159,8 @@ class TakeMerger {
 
   TakeReport write_take(recording::RecordingWriter& writer) {
     while (Cursor* cursor = find_earliest_cursor()) {
-      write_item(writer, cursor->item.value());
+      RecordedFrame& item = cursor->item.value();
+      if (!duplicates_.is_duplicate(item, cursor)) write_item(writer, item);
       cursor->read_next_item();
     }
     write_layouts(writer, UINT64_MAX);
@@ -224,6 +226,7 @@ class TakeMerger {
 
   std::list<InputFile> files_;
   std::vector<Cursor*> cursors_;
+  DuplicateFilter duplicates_;
   std::multimap<uint64_t, std::string> layouts_;  // By time: read, and not yet written.
   std::string layout_text_;
   uint64_t instant_time_ns_ = 0;

@@ -30,6 +30,8 @@ struct PartPlan {
   Duration clock_offset{};
   std::string take_name = "run";
   Duration join_duration{};  // Before the first frame.
+  PartFileOptions file_options{};
+  std::string disk_name;  // The recorder's subdirectory.
 };
 
 class MergeTakeTest : public testing::Test {
@@ -45,7 +47,7 @@ class MergeTakeTest : public testing::Test {
                       .site_names = {"lon", "nyc"},
                       .sources = {{.name = plan.site_name + "/0"}}};
     const std::string track_name = plan.site_name + "/cues";
-    PartFiles files(directory.get_path(), [&report] { return report; });
+    PartFiles files(directory.get_path() / plan.disk_name, [&report] { return report; }, plan.file_options);
     for (int second = plan.first_second; second < plan.end_second; ++second) {
       SourceAccount& source = report.sources[0];
       source.last_item_time = start_time + second * 1s;
@@ -137,6 +139,37 @@ TEST_F(MergeTakeTest, TheGapOfACrashEndsAtTheFirstFrameOfTheNextPart) {
   write_part({.site_name = "nyc", .first_second = 7, .join_duration = 400ms});
   EXPECT_FALSE(merge_parts());
   EXPECT_THAT(gap_texts, ElementsAre(HasSubstr("nyc/0: unverified from 2.00 to 7.00 s")));
+}
+
+TEST_F(MergeTakeTest, APartFromASpareDiskHasItsOwnNameAndMerges) {
+  write_part({"lon"});
+  write_part({.site_name = "nyc", .end_second = 3, .is_finished = false});
+  write_part(
+      {.site_name = "nyc", .first_second = 7, .file_options = {.may_have_predecessor = true}, .disk_name = "spare"});
+  fs::copy(directory.get_path() / "spare/on-air/run", get_directory("on-air"),
+           fs::copy_options::recursive | fs::copy_options::overwrite_existing);
+  EXPECT_FALSE(merge_parts());
+  EXPECT_EQ(items["nyc/0"].size(), 6);
+  EXPECT_THAT(gap_texts, ElementsAre(HasSubstr("nyc/0: unverified from 2.00 to 7.00 s")));
+}
+
+TEST_F(MergeTakeTest, OverlappingPartsYieldEachItemOnce) {
+  write_part({"lon"});
+  write_part({.site_name = "nyc", .end_second = 6, .is_finished = false});
+  write_part({.site_name = "nyc", .first_second = 4, .clock_offset = 1ms});
+  merge_parts();
+  EXPECT_EQ(items["nyc/0"].size(), 10);
+  EXPECT_EQ(items["nyc/cues"].size(), 10);
+}
+
+TEST_F(MergeTakeTest, APrivateTakeHasOnlyAnOffAirFile) {
+  write_part({.site_name = "nyc", .off_air_seconds = {0, 5}, .file_options = {.is_private_take = true}});
+  EXPECT_FALSE(exists(get_directory("on-air")));
+  options.inputs = {get_directory("off-air")};
+  options.includes_off_air = true;
+  merge_parts();
+  EXPECT_EQ(items["nyc/0"].size(), 10);
+  EXPECT_THAT(gap_texts, testing::Each(testing::Not(HasSubstr("nyc"))));
 }
 
 TEST_F(MergeTakeTest, AMergedTakeKeepsItsGapsWhenItIsMergedAgain) {

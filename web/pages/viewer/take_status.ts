@@ -33,7 +33,10 @@ export class TakeStatus {
   readonly #statuses = new Map<string, { status: RecorderStatus; sequence: bigint; timeMs: number }>();
   #lastStatusTimeMs = -Infinity;
 
-  receiveMessage({ track, payload, sequence }: Pick<TrackMessage, "track" | "payload" | "sequence">, timeMs: number): void {
+  receiveMessage(
+    { track, payload, sequence }: Pick<TrackMessage, "track" | "payload" | "sequence">,
+    timeMs: number,
+  ): void {
     const status = this.recorders.some((recorder) => recorder.track === track) ? parseStatus(payload) : undefined;
     if (!status) return;
     const previous = this.#statuses.get(getSiteName(track));
