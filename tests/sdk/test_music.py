@@ -82,6 +82,22 @@ class FileTest(SiteTestCase):
         connection = ["--gateway", self.site.address, "--credential", self.site.get_credential("track-music")]
         return self.site.start_process([EXECUTABLE, "music", "serve", *connection, *arguments])
 
+    def test_a_player_keeps_its_position_across_a_crash(self):
+        self.site.run_command("credential", "issue", "space", "track", "studio/music")
+        write_tone(self.site.directory / "duet.wav", 400, 8000, 60)
+        players = []
+
+        def start_client(*arguments):
+            players.append(self.start_player(*arguments))
+            return players[-1]
+
+        self.assertEqual(start_player(start_client, "duet.wav")("seek", "42")[0], 0)
+        wait_until(lambda: list(self.site.directory.rglob("*.music-state")), players[0].read_log)
+        players[0].process.kill()
+        run_command = start_player(start_client, "duet.wav")
+        self.assertRegex(run_command("status")[1], "^duet.wav: paused at 0:42.0")
+        self.assertEqual(run_command("play", "--at=2000")[0], 2)
+
     def test_common_formats_play_and_bad_files_leave_the_piece_playing(self):
         self.site.run_command("credential", "issue", "space", "track", "studio/music")
         directory = self.site.directory / "pieces"

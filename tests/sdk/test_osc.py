@@ -28,7 +28,11 @@ class Studio:
         self.dump = space.start_process(["oscdump", "-L", dump_port])
         viewer = f"--viewer-credential={space.get_credential(site, 'viewer-lobby')}"
         options = [viewer, "--listen=127.0.0.1:0", "--send-to", dump_port, *options]
-        self.bridge = space.start_client(site, "osc", "track-cues", *options)
+        self._start_client = lambda: space.start_client(site, "osc", "track-cues", *options)
+        self.start_bridge()
+
+    def start_bridge(self):
+        self.bridge = self._start_client()
         self.port = self.bridge.wait_for_log(r"listens on 127.0.0.1:(\d+)")[1]
         self.bridge.wait_for_log("viewer-lobby.pem.*: connected")
 
@@ -85,7 +89,7 @@ class BridgeTest(unittest.TestCase):
 
     def test_a_bad_packet_gets_an_error_and_the_next_cue_arrives(self):
         self.syd.send_packet(b"hello")
-        self.syd.send_packet(make_bundle(1000, b"/old\0\0\0\0,\0\0\0"))
+        self.syd.send_packet(make_bundle(time.time() + 25 * 3600, b"/far\0\0\0\0,\0\0\0"))
         self.syd.send_message("/large", "s", "x" * 9000)
         self.syd.send_message("/viewcast/music/seek", "s", "soon")
         self.syd.send_message("/viewcast/take/start", "s", "../run")
@@ -94,7 +98,18 @@ class BridgeTest(unittest.TestCase):
         for cause in ("not an OSC packet", "over 24 hours", "the limit is", '"soon"', "label", "unknown command"):
             self.syd.dump.wait_for_log(f"/viewcast/error s .*{cause}")
         self.nyc.dump.wait_for_log("/good")
-        self.assertNotRegex(self.nyc.dump.read_log(), "/old|/large")
+        self.assertNotRegex(self.nyc.dump.read_log(), "/far|/large")
+
+    def test_a_bridge_keeps_its_timed_cues_across_a_crash(self):
+        with EmulatedSpace(EXECUTABLE, deadline_ms=1500) as space:
+            nyc = Studio(space, "nyc", "--echo")
+            due_time_s = time.time() + 15
+            nyc.send_packet(make_bundle(due_time_s, b"/blackout\0\0\0,\0\0\0"))
+            directory = space.get_credential("nyc", "viewer-lobby").parent
+            wait_until(lambda: list(directory.glob("*.cues-*[0-9]")), nyc.bridge.read_log)
+            nyc.bridge.process.kill()
+            nyc.start_bridge()
+            self.assertGreater(nyc.wait_for_time("/blackout"), due_time_s - MAX_CLOCK_ERROR_S)
 
     def test_an_off_air_site_says_that_its_cues_stay_inside(self):
         with EmulatedSpace(EXECUTABLE, deadline_ms=1500) as space:

@@ -83,10 +83,11 @@ Command read_command(Action action, const std::vector<osc::Argument>& arguments)
     if (arguments.size() > 1)
       command.tempo.beats_per_bar = read_count(arguments[1], "the number of beats in a bar", 1, 12);
     if (arguments.size() > 2) command.tempo.first_beat_s = read_position(arguments[2], "the first beat");
+  } else if (action == Action::kCountIn && arguments[0] != osc::Argument(0.0) && arguments[0] != osc::Argument(1.0)) {
+    // A button's 1 and 0 are numbers. The command line and the page send strings, so they can ask for one beat.
+    command.beat_count = read_count(arguments[0], "the number of beats", 1, 32);
   } else if (parse_number(format_argument(arguments[0])) == 0) {
     command.action = Action::kStatus;  // A controller's button sends 0 when it is released.
-  } else if (action == Action::kCountIn) {
-    command.beat_count = read_count(arguments[0], "the number of beats", 1, 32);
   } else if (parse_number(format_argument(arguments[0])) != 1) {
     throw InputError(fmt::format("the argument is \"{}\"; expected none, or a button's 1 or 0",
                                  osc::format_untrusted_text(format_argument(arguments[0]))));
@@ -107,7 +108,9 @@ Command parse_command(const osc::Message& message) try {
   if (arguments.size() > syntax->max_argument_count)
     throw InputError(
         fmt::format("it has {} arguments; expected at most {}", arguments.size(), syntax->max_argument_count));
-  return read_command(syntax->action, arguments);
+  Command command = read_command(syntax->action, arguments);
+  command.message = message.bytes;
+  return command;
 } catch (const InputError& error) {
   throw InputError(fmt::format("{}: {}", osc::format_untrusted_text(message.get_address()), error.what()));
 }

@@ -27,6 +27,7 @@ struct Command {
   std::optional<int> beat_count;  // Of kCountIn. The default is one bar.
   double position_s = 0;          // Of kSeek.
   Tempo tempo;                    // Of kTempo.
+  ByteVector message;             // That it was parsed from.
 };
 
 // The address of `message` must start with kCommandPrefix. Throws InputError, naming the address and the argument.

@@ -11,22 +11,21 @@
 
 namespace viewcast::music {
 
-MusicPlayer::MusicPlayer(std::vector<std::filesystem::path> paths)
-    : paths_(std::move(paths)), pieces_(list_pieces(paths_)) {
-  if (pieces_.size() != 1) return;
-  piece_path_ = pieces_[0];
-  playhead_.set_piece(load_piece(piece_path_), std::nullopt);
+MusicPlayer::MusicPlayer(std::vector<std::filesystem::path> paths, PieceLoader loader)
+    : paths_(std::move(paths)), loader_(std::move(loader)), pieces_(list_pieces(paths_)) {
+  if (pieces_.size() == 1) set_piece(pieces_[0], decode_piece(pieces_[0]));
 }
 
 void MusicPlayer::add_request(Request request) {
   if (request.command.action == Action::kCancel && !request.space_time) scheduled_requests_.clear();
   if (scheduled_requests_.size() + due_requests_.size() >= kMaxRequestCount)
     throw InputError(fmt::format("{} commands already wait", kMaxRequestCount));
-  if (const std::optional<Duration> space_time = request.space_time) {
-    scheduled_requests_.emplace(*space_time, std::move(request));
+  QueuedRequest queued_request{std::move(request), request_count_++};
+  if (const std::optional<Duration> space_time = queued_request.space_time) {
+    scheduled_requests_.emplace(*space_time, std::move(queued_request));
     ++revision_;
   } else {
-    due_requests_.push_back(std::move(request));
+    due_requests_.push_back(std::move(queued_request));
   }
 }
 
@@ -38,6 +37,16 @@ void MusicPlayer::record_error(const std::string& error) {
 
 std::vector<int16_t> MusicPlayer::render_block(Duration space_time, int64_t sample_count) {
   std::vector<int16_t> samples;
+  run_block(space_time, sample_count, [&](int64_t count) { playhead_.render_samples(count, samples); });
+  return samples;
+}
+
+void MusicPlayer::skip_block(Duration space_time, int64_t sample_count) {
+  run_block(space_time, sample_count, [&](int64_t count) { playhead_.skip_samples(count); });
+}
+
+void MusicPlayer::run_block(Duration space_time, int64_t sample_count,
+                            const std::function<void(int64_t)>& advance_playhead) {
   for (int64_t index = 0; index < sample_count;) {
     const auto find_next_index = [&] {
       return scheduled_requests_.empty() ? sample_count
@@ -48,31 +57,38 @@ std::vector<int16_t> MusicPlayer::render_block(Duration space_time, int64_t samp
     apply_requests(space_time + std::chrono::floor<Duration>(audio::SampleDuration(index)));
     const int64_t end_index = std::min(find_next_index(), sample_count);
     const PlayState state = playhead_.get_state();
-    playhead_.render_samples(end_index - index, samples);
+    advance_playhead(end_index - index);
     if (playhead_.get_state() != state) ++revision_;
     index = end_index;
   }
-  return samples;
 }
 
 void MusicPlayer::apply_requests(Duration space_time) {
-  for (; !due_requests_.empty(); due_requests_.pop_front()) {
-    const Request& request = due_requests_.front();
-    try {
-      if (!apply_request(request, space_time)) return;
-      if (request.command.action != Action::kStatus) {
-        error_.clear();
-        ++revision_;
-      }
-      request.on_result({});
-    } catch (const InputError& error) {
-      record_error(error.what());
-      request.on_result(error_);
-    }
+  while (!due_requests_.empty() && complete_request(due_requests_.front(), space_time)) due_requests_.pop_front();
+  // The others wait for a load. A pause also keeps its turn, so that it undoes a start that waits before it.
+  for (QueuedRequest& request : due_requests_) {
+    const Action action = request.command.action;
+    if (!request.is_answered && (action == Action::kPause || action == Action::kCancel))
+      complete_request(request, space_time);
   }
 }
 
-bool MusicPlayer::apply_request(const Request& request, Duration space_time) {
+bool MusicPlayer::complete_request(QueuedRequest& request, Duration space_time) try {
+  if (!apply_request(request, space_time)) return false;
+  if (std::exchange(request.is_answered, true)) return true;
+  if (request.command.action != Action::kStatus) {
+    error_.clear();
+    ++revision_;
+  }
+  request.on_result({});
+  return true;
+} catch (const InputError& error) {
+  record_error(error.what());
+  request.on_result(error_);
+  return true;
+}
+
+bool MusicPlayer::apply_request(const QueuedRequest& request, Duration space_time) {
   const Command& command = request.command;
   const bool was_paused = playhead_.get_state() == PlayState::kPaused;
   switch (command.action) {
@@ -95,7 +111,7 @@ bool MusicPlayer::apply_request(const Request& request, Duration space_time) {
       playhead_.set_tempo(tempos_[piece_path_] = command.tempo);
       break;
     case Action::kCancel:
-      if (request.space_time) scheduled_requests_.clear();
+      std::erase_if(scheduled_requests_, [&](const auto& entry) { return entry.second.sequence < request.sequence; });
       break;
     case Action::kStatus:
       break;
@@ -109,14 +125,24 @@ bool MusicPlayer::poll_load(const std::string& selector) {
   if (!loading_piece_.valid()) {
     pieces_ = list_pieces(paths_);
     loading_path_ = pieces_[find_piece(pieces_, selector)];
-    loading_piece_ = std::async(std::launch::async, load_piece, loading_path_);
+    loading_piece_ = std::async(std::launch::async, &MusicPlayer::decode_piece, this, loading_path_);
   }
   if (loading_piece_.wait_for(0s) != std::future_status::ready) return false;
-  Piece piece = loading_piece_.get();
-  const auto tempo = tempos_.find(loading_path_);
-  playhead_.set_piece(std::move(piece), tempo != tempos_.end() ? std::optional(tempo->second) : std::nullopt);
-  piece_path_ = loading_path_;
+  set_piece(loading_path_, loading_piece_.get());
   return true;
+}
+
+Piece MusicPlayer::decode_piece(const std::filesystem::path& path) const try {
+  return loader_(path);
+} catch (const std::bad_alloc&) {
+  throw InputError(fmt::format("cannot load \"{}\": it does not fit the memory; a minute takes 11.5 MB",
+                               osc::format_untrusted_text(path.filename().string())));
+}
+
+void MusicPlayer::set_piece(const std::filesystem::path& path, Piece piece) {
+  const auto tempo = tempos_.find(path);
+  playhead_.set_piece(std::move(piece), tempo != tempos_.end() ? std::optional(tempo->second) : std::nullopt);
+  piece_path_ = path;
 }
 
 nlohmann::json MusicPlayer::get_status(size_t status_index) const {

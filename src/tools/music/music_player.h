@@ -1,8 +1,8 @@
 // Applies commands to a Playhead, each at its sample, and renders the result. It has no sockets and no clock.
 //
 // Commands apply in order. A piece is decoded on another thread while the old one plays on, and later commands wait
-// for it. A start whose stated time has passed by then enters where the music would be, so that it stays in time with
-// cues that were sent for the same time.
+// for it. Only pause and cancel do not wait, since they must stop the old piece in time. A start whose stated time has
+// passed by then enters where the music would be, so that it stays in time with cues that were sent for the same time.
 #pragma once
 
 #include <deque>
@@ -24,10 +24,12 @@ struct Request {
 
 class MusicPlayer {
  public:
+  using PieceLoader = std::function<Piece(const std::filesystem::path&)>;
+
   static constexpr size_t kMaxRequestCount = 1000;
 
   // `paths` are as in list_pieces. If they hold one piece, it is loaded at once. Throws InputError.
-  explicit MusicPlayer(std::vector<std::filesystem::path> paths);
+  explicit MusicPlayer(std::vector<std::filesystem::path> paths, PieceLoader loader = load_piece);
 
   // Throws InputError if kMaxRequestCount requests wait.
   void add_request(Request request);
@@ -35,7 +37,15 @@ class MusicPlayer {
   void record_error(const std::string& error);
   // Returns the next sample_count samples per channel. The first of them plays at space_time.
   std::vector<int16_t> render_block(Duration space_time, int64_t sample_count);
-  void skip_samples(int64_t sample_count) { playhead_.skip_samples(sample_count); }
+  // As render_block, without the samples.
+  void skip_block(Duration space_time, int64_t sample_count);
+
+  // The piece, the tempos, the position and the commands that have not applied. The next sample plays at space_time.
+  [[nodiscard]] nlohmann::json make_snapshot(Duration space_time) const;
+  // Continues from the snapshot of an earlier process as if that had run until space_time. Call it before any request.
+  // The commands report to on_result. Throws InputError or nlohmann::json::exception.
+  void restore_snapshot(const nlohmann::json& snapshot, Duration space_time,
+                        const std::function<void(const std::string& error)>& on_result);
 
   // Rises with each change of the status, other than that of the position while it plays.
   [[nodiscard]] uint64_t get_revision() const { return revision_; }
@@ -47,18 +57,30 @@ class MusicPlayer {
   [[nodiscard]] std::string describe_pieces();
 
  private:
+  struct QueuedRequest : Request {
+    uint64_t sequence = 0;     // In the order of add_request.
+    bool is_answered = false;  // It has applied ahead of a load, and applies again in its turn.
+  };
+
+  // Passes each run of samples between two commands to advance_playhead.
+  void run_block(Duration space_time, int64_t sample_count, const std::function<void(int64_t)>& advance_playhead);
   void apply_requests(Duration space_time);
-  // Returns false while the request's piece is being decoded. Throws InputError.
-  bool apply_request(const Request& request, Duration space_time);
+  // These two return false while the request's piece is being decoded. The second throws InputError.
+  bool complete_request(QueuedRequest& request, Duration space_time);
+  bool apply_request(const QueuedRequest& request, Duration space_time);
   bool poll_load(const std::string& selector);
+  [[nodiscard]] Piece decode_piece(const std::filesystem::path& path) const;
+  void set_piece(const std::filesystem::path& path, Piece piece);
 
   std::vector<std::filesystem::path> paths_;
+  PieceLoader loader_;
   Playhead playhead_;
   std::map<std::filesystem::path, Tempo> tempos_;
   std::vector<std::filesystem::path> pieces_;  // As of the last load or describe_pieces.
   std::filesystem::path piece_path_;           // Empty without a piece.
-  std::multimap<Duration, Request> scheduled_requests_;
-  std::deque<Request> due_requests_;
+  std::multimap<Duration, QueuedRequest> scheduled_requests_;
+  std::deque<QueuedRequest> due_requests_;
+  uint64_t request_count_ = 0;
   // These two are of the first due request.
   std::future<Piece> loading_piece_;
   std::filesystem::path loading_path_;

@@ -28,6 +28,13 @@ bool is_audio_file(const fs::directory_entry& entry) {
          });
 }
 
+// A name that is a number sorts by its value, so that the files 1.wav to 10.wav get the numbers 1 to 10.
+std::string make_sort_key(const fs::path& path) {
+  const std::string stem = path.stem();
+  const bool is_number = stem.find_first_not_of("0123456789") == std::string::npos;
+  return is_number ? fmt::format("{:0>20}{}", stem, path.extension().native()) : path.filename().native();
+}
+
 // Also normalizes `text`: macOS stores an accent as a combining character, and keyboards send the composed one.
 std::string fold_case(const std::string& text) {
   size_t size = 0;
@@ -61,7 +68,7 @@ std::vector<fs::path> list_pieces(const std::vector<fs::path>& paths) try {
     for (const fs::directory_entry& entry : fs::directory_iterator(path)) {
       if (is_audio_file(entry)) pieces.push_back(entry.path());
     }
-    std::sort(pieces.begin() + first_index, pieces.end());
+    std::ranges::sort(pieces.begin() + first_index, pieces.end(), {}, make_sort_key);
   }
   return pieces;
 } catch (const fs::filesystem_error& error) {
@@ -90,6 +97,12 @@ size_t find_piece(const std::vector<fs::path>& pieces, const std::string& select
     if (folded_path.native().ends_with(folded_suffix)) matches[1].push_back(index);
     if (folded_path.replace_extension().native().ends_with(folded_suffix)) matches[2].push_back(index);
     if (std::to_string(index + 1) == selector) matches[3].push_back(index);
+  }
+  if (matches[2].size() == 1 && !matches[3].empty() && matches[2] != matches[3]) {
+    throw InputError(
+        fmt::format("\"{}\" is the number of \"{}\" and the name of \"{}\"; give the name with its extension", selector,
+                    osc::format_untrusted_text(get_unique_name(pieces, matches[3][0])),
+                    osc::format_untrusted_text(get_unique_name(pieces, matches[2][0]))));
   }
   for (const std::vector<size_t>& indexes : matches) {
     if (indexes.size() == 1) return indexes[0];

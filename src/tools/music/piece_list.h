@@ -16,7 +16,7 @@ std::string get_unique_name(const std::vector<std::filesystem::path>& pieces, si
 
 // `selector` is the end of a piece's path, with or without its extension, in any letter case and Unicode normalization
 // form, or else its number from 1. A command therefore never names a file outside `pieces`. Returns the index. Throws
-// InputError.
+// InputError, also if `selector` is the name of one piece and the number of another.
 size_t find_piece(const std::vector<std::filesystem::path>& pieces, const std::string& selector);
 
 }  // namespace viewcast::music

@@ -111,6 +111,16 @@ void Playhead::skip_samples(int64_t sample_count) {
   position_ = 0;
 }
 
+void Playhead::restore_snapshot(const PlayheadSnapshot& snapshot) {
+  const int64_t position = snapshot.state == PlayState::kCountingIn ? snapshot.entry_position : snapshot.position;
+  if (position < 0 || position >= piece_.count_samples())
+    throw InputError(fmt::format("the position {:.1f} s is outside the piece", to_position_s(position)));
+  state_ = snapshot.state;
+  position_ = snapshot.position;
+  entry_position_ = snapshot.entry_position;
+  count_in_tempo_ = snapshot.count_in_tempo;
+}
+
 double Playhead::get_position_s() const {
   return to_position_s(position_);
 }

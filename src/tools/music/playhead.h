@@ -19,6 +19,14 @@ enum class PlayState : uint8_t { kPaused, kCountingIn, kPlaying };
 // "paused", "counting_in" or "playing".
 const char* get_state_name(PlayState state);
 
+// Positions are in samples per channel.
+struct PlayheadSnapshot {
+  PlayState state = PlayState::kPaused;
+  int64_t position = 0;
+  int64_t entry_position = 0;
+  Tempo count_in_tempo;
+};
+
 // A command that throws InputError changes nothing.
 class Playhead {
  public:
@@ -36,6 +44,10 @@ class Playhead {
   // Appends sample_count samples per channel.
   void render_samples(int64_t sample_count, std::vector<int16_t>& output);
   void skip_samples(int64_t sample_count);
+
+  [[nodiscard]] PlayheadSnapshot make_snapshot() const { return {state_, position_, entry_position_, count_in_tempo_}; }
+  // The piece must be set. Throws InputError if the snapshot does not fit it, as after an edit of its file.
+  void restore_snapshot(const PlayheadSnapshot& snapshot);
 
   [[nodiscard]] PlayState get_state() const { return state_; }
   // During a count-in, it is before the entry.

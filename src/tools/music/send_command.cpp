@@ -2,6 +2,7 @@
 #include <poll.h>
 
 #include "core/base/error.h"
+#include "platform/runtime/process_clock.h"
 #include "tools/music/music_command.h"
 #include "tools/music/music_commands.h"
 #include "tools/osc/osc_socket.h"
@@ -18,6 +19,8 @@ std::string send_command(const std::string& player_address, std::string_view nam
                          const std::vector<osc::Argument>& arguments, std::optional<Duration> space_time) {
   const ByteVector message = osc::encode_message(fmt::format("{}{}", kCommandPrefix, name), arguments);
   parse_command({.bytes = message});
+  // The player would apply a command at once if its time is long past.
+  if (space_time) osc::check_space_time(*space_time, sample_wall_clock().value);
   const SocketAddress address = osc::resolve_osc_address(player_address);
   std::optional<osc::Datagram> answer;
   try {

@@ -11,6 +11,7 @@
 #include "tools/music/music_player.h"
 #include "tools/osc/osc_socket.h"
 #include "tools/osc/space_time.h"
+#include "tools/osc/state_file.h"
 #include "tools/stream_io/connection_log.h"
 #include "tools/stream_io/stream_commands.h"
 #include "tools/stream_io/track_calls.h"
@@ -40,6 +41,7 @@ class MusicServer {
   explicit MusicServer(const ServeOptions& options)
       : options_(options),
         player_(options.paths),
+        state_file_(options.connection.credential_path + ".music-state"),
         socket_(osc::resolve_osc_address(options.listen_address)),
         publisher_(create_client<TrackClient>(options.connection, make_track_options(options))),
         connection_log_(options.connection),
@@ -55,24 +57,43 @@ class MusicServer {
     connection_log_.wait_for_connection(publisher_);
     const Duration deadline = get_space_deadline(*publisher_.get_handle());
     lead_ = options_.lead_ms ? *options_.lead_ms * 1ms : std::min(deadline + kDefaultLeadMargin, audio::kMaxMusicLead);
+    space_offset_ = space_clock_.read_offset(publisher_);
+    const Duration start_time = read_api_clock();
+    state_file_.load_state([&](const nlohmann::json& snapshot) {
+      player_.restore_snapshot(snapshot, get_render_time(start_time),
+                               std::bind_front(&MusicServer::report_result, this, "before the restart", std::nullopt));
+    });
     write_log_line("the music player listens on {}, and sends {} ms ahead\n{}{}",
                    format_socket_address(socket_.get_local_address()), lead_ / 1ms, player_.describe_state(),
                    player_.describe_pieces());
-    for (Duration capture_time = read_api_clock();; capture_time += kBlockDuration) {
+    for (Duration capture_time = start_time;; capture_time += kBlockDuration) {
       std::this_thread::sleep_for(capture_time - read_api_clock());
       // After a stall of this process the music is where it would have been. Blocks past their deadline are not sent.
       const int64_t expired_count = std::max<int64_t>(0, (read_api_clock() - capture_time - deadline) / kBlockDuration);
-      player_.skip_samples(audio::to_sample_count(expired_count * kBlockDuration));
+      player_.skip_block(get_render_time(capture_time), audio::to_sample_count(expired_count * kBlockDuration));
       capture_time += expired_count * kBlockDuration;
       if (expired_count > 0) next_status_.clear();
       space_offset_ = space_clock_.read_offset(publisher_);
       receive_commands();
       publish_block(capture_time);
+      store_state(capture_time + kBlockDuration);
       connection_log_.record_state(publisher_);
     }
   }
 
  private:
+  // The space time of the first sample that is rendered for the block of capture_time. See publish_block.
+  [[nodiscard]] Duration get_render_time(Duration capture_time) const {
+    return capture_time + lead_ + space_offset_ + encoder_.get_lookahead();
+  }
+
+  void store_state(Duration next_capture_time) {
+    if (!state_file_.is_write_due(next_capture_time, player_.get_revision())) return;
+    state_file_.store_state(
+        next_capture_time, player_.get_revision(),
+        [snapshot = player_.make_snapshot(get_render_time(next_capture_time))] { return snapshot; });
+  }
+
   void receive_commands() {
     for (int count = 0; count < kMaxPacketsPerBlock; ++count) {
       const std::optional<osc::Datagram> datagram = socket_.poll_datagram();
@@ -84,7 +105,7 @@ class MusicServer {
   }
 
   void receive_datagram(const osc::Datagram& datagram) try {
-    for (const osc::Message& message : osc::split_packet(datagram.bytes)) {
+    for (const osc::Message& message : osc::split_packet(datagram.bytes, read_api_clock() + space_offset_)) {
       // Answering an answer could loop.
       if (message.get_address() == osc::kErrorAddress || message.get_address() == kAnswerAddress) continue;
       if (!message.get_address().starts_with(kCommandPrefix)) {
@@ -101,9 +122,9 @@ class MusicServer {
     if (cue.gap != VIEWCAST_TRACK_GAP_NONE) return report_gap(cue);
     std::vector<osc::Message> messages;
     try {
-      messages = osc::split_packet(get_payload(cue));
+      messages = osc::split_packet(get_payload(cue), read_api_clock() + space_offset_);
     } catch (const InputError&) {
-      return;  // A cue for another program.
+      return;  // A cue for another program, or one that bridges refuse too.
     }
     const Duration age = read_api_clock() - Duration(cue.capture_time_us);
     for (const osc::Message& message : messages) {
@@ -135,7 +156,6 @@ class MusicServer {
       if (sender) send_answer(*sender, kAnswerAddress, player_.describe_state() + player_.describe_pieces());
       return;
     }
-    if (message.space_time) osc::check_space_time(*message.space_time, read_api_clock() + space_offset_);
     player_.add_request({.command = command,
                          .space_time = message.space_time,
                          .on_result = std::bind_front(&MusicServer::report_result, this, origin,
@@ -159,11 +179,11 @@ class MusicServer {
   // its last samples are the first of the next message, whose status is read before them.
   void publish_block(Duration capture_time) {
     const Duration lookahead = encoder_.get_lookahead();
-    const Duration play_time = capture_time + lead_ + space_offset_;
+    const Duration render_time = get_render_time(capture_time);
     std::vector<int16_t> samples =
-        player_.render_block(play_time + lookahead, audio::to_sample_count(kBlockDuration - lookahead));
+        player_.render_block(render_time, audio::to_sample_count(kBlockDuration - lookahead));
     const std::string status = std::exchange(next_status_, poll_status(capture_time + kBlockDuration));
-    std::ranges::copy(player_.render_block(play_time + kBlockDuration, audio::to_sample_count(lookahead)),
+    std::ranges::copy(player_.render_block(render_time + kBlockDuration - lookahead, audio::to_sample_count(lookahead)),
                       std::back_inserter(samples));
     const ByteVector message =
         audio::encode_music_message({.lead = lead_, .status = status, .packet = encoder_.encode_samples(samples)});
@@ -195,6 +215,7 @@ class MusicServer {
 
   ServeOptions options_;
   MusicPlayer player_;
+  osc::StateFile state_file_;
   osc::Socket socket_;
   TrackClient publisher_;
   std::optional<TrackClient> subscriber_;

@@ -15,6 +15,8 @@ constexpr std::string_view kBundleTag{"#bundle\0", 8};
 constexpr size_t kBundleHeaderSize = 16;
 constexpr size_t kWordSize = 4;
 constexpr int64_t kSecondsFrom1900To1970 = 2'208'988'800;
+// In 2036, when a time tag's seconds since 1900 wrap.
+constexpr Duration kTimeTagWrapTime = ((int64_t{1} << 32) - kSecondsFrom1900To1970) * 1s;
 constexpr double kFractionsPerSecond = 0x1p32;
 constexpr size_t kMaxUntrustedTextSize = 120;
 
@@ -30,12 +32,19 @@ void append_word(ByteVector& bytes, uint32_t word) {
   for (const int shift : {24, 16, 8, 0}) bytes.push_back(static_cast<uint8_t>(word >> shift));
 }
 
-// The seconds since 1900 wrap in 2036. Reading them modulo 2^32 since 1970 covers the years up to 2106.
-std::optional<Duration> read_time_tag(ByteSpan bytes) {
+// Reading the seconds modulo 2^32 since 1970 covers the years up to 2106.
+std::optional<Duration> read_time_tag(ByteSpan bytes, std::optional<Duration> space_now) {
   const uint32_t seconds = read_word(bytes);
   const uint32_t fraction = read_word(bytes.subspan(kWordSize));
   if (seconds == 0 && fraction <= 1) return std::nullopt;
-  return (static_cast<uint32_t>(seconds - kSecondsFrom1900To1970) * 1s) + from_seconds(fraction / kFractionsPerSecond);
+  const Duration time =
+      (static_cast<uint32_t>(seconds - kSecondsFrom1900To1970) * 1s) + from_seconds(fraction / kFractionsPerSecond);
+  if (!space_now) return time;
+  // Until the wrap, a distant time after it stands for one between 1900 and 1970.
+  const bool is_before_1970 = *space_now + kMaxScheduleTime < kTimeTagWrapTime && time >= kTimeTagWrapTime;
+  if (is_before_1970 || time < *space_now - kMaxScheduleTime) return std::nullopt;
+  check_space_time(time, *space_now);
+  return time;
 }
 
 MessageHandle deserialize_message(ByteSpan bytes, int& error) {
@@ -65,7 +74,8 @@ void check_message(ByteSpan bytes) {
   }
 }
 
-void append_messages(ByteSpan packet, std::optional<Duration> space_time, int depth, std::vector<Message>& messages) {
+void append_messages(ByteSpan packet, std::optional<Duration> space_now, std::optional<Duration> space_time, int depth,
+                     std::vector<Message>& messages) {
   if (packet.empty() || packet.size() % kWordSize != 0)
     throw InputError(
         fmt::format("not an OSC packet: its size of {} bytes is no positive multiple of 4", packet.size()));
@@ -76,13 +86,13 @@ void append_messages(ByteSpan packet, std::optional<Duration> space_time, int de
   }
   if (depth == kMaxBundleDepth) throw InputError(fmt::format("OSC bundles are nested deeper than {}", kMaxBundleDepth));
   // A nested bundle is never due before the one that holds it.
-  space_time = std::max(space_time, read_time_tag(packet.subspan(kBundleTag.size())));
+  space_time = std::max(space_time, read_time_tag(packet.subspan(kBundleTag.size()), space_now));
   for (ByteSpan rest = packet.subspan(kBundleHeaderSize); !rest.empty();) {
     const size_t size = read_word(rest);
     rest = rest.subspan(kWordSize);
     if (size > rest.size())
       throw InputError(fmt::format("an element of an OSC bundle has {} bytes, but only {} follow", size, rest.size()));
-    append_messages(rest.first(size), space_time, depth + 1, messages);
+    append_messages(rest.first(size), space_now, space_time, depth + 1, messages);
     rest = rest.subspan(size);
   }
 }
@@ -112,10 +122,16 @@ std::vector<Argument> Message::read_arguments() const {
   return arguments;
 }
 
-std::vector<Message> split_packet(ByteSpan packet) {
+std::vector<Message> split_packet(ByteSpan packet, std::optional<Duration> space_now) {
   std::vector<Message> messages;
-  append_messages(packet, std::nullopt, 0, messages);
+  append_messages(packet, space_now, std::nullopt, 0, messages);
   return messages;
+}
+
+void check_space_time(Duration space_time, Duration space_now) {
+  if (std::chrono::abs(space_time - space_now) <= kMaxScheduleTime) return;
+  throw InputError(fmt::format("the time {:.3f} s since 1970 is over {} hours from the present, {:.3f} s",
+                               to_seconds(space_time), kMaxScheduleTime / 1h, to_seconds(space_now)));
 }
 
 ByteVector encode_message(std::string_view address, const std::vector<Argument>& arguments) {

@@ -17,6 +17,7 @@ namespace viewcast::osc {
 inline constexpr int kMaxBundleDepth = 8;
 // Of a bundle with one element, beyond that element.
 inline constexpr size_t kBundleOverhead = 20;
+inline constexpr Duration kMaxScheduleTime = 24h;
 // Of commands and reports, as opposed to cues.
 inline constexpr std::string_view kReservedPrefix = "/viewcast/";
 inline constexpr std::string_view kErrorAddress = "/viewcast/error";
@@ -34,7 +35,12 @@ struct Message {
 };
 
 // Returns the messages in order, byte-identical. Throws InputError if any part of `packet` is malformed.
-std::vector<Message> split_packet(ByteSpan packet);
+//
+// With space_now, time tags are also checked. One that is over kMaxScheduleTime in the past counts as "immediately",
+// because controllers put their uptime or another epoch's time there. One that is as far ahead is an InputError.
+std::vector<Message> split_packet(ByteSpan packet, std::optional<Duration> space_now = std::nullopt);
+// Throws InputError if space_time is over kMaxScheduleTime from space_now.
+void check_space_time(Duration space_time, Duration space_now);
 // A number is written as a 32-bit float, which every OSC program reads.
 ByteVector encode_message(std::string_view address, const std::vector<Argument>& arguments);
 // `element` is a message or a bundle.

@@ -33,6 +33,8 @@ Socket::Socket(int family)
 
 Socket::Socket(const SocketAddress& local_address) : Socket(get_family(local_address)) {
   check_system_call(setsockopt(get_descriptor(), SOL_SOCKET, SO_RCVBUF, &kReceiveBufferSize, sizeof(int)), "SO_RCVBUF");
+  const int is_enabled = 1;
+  check_system_call(setsockopt(get_descriptor(), SOL_SOCKET, SO_BROADCAST, &is_enabled, sizeof(int)), "SO_BROADCAST");
   const NativeAddress address = to_native_address(local_address, family_);
   if (bind(get_descriptor(), &address.generic, sizeof(address)) < 0) {
     throw InputError(fmt::format("cannot listen on {}: {}", format_socket_address(local_address),
@@ -69,6 +71,20 @@ SocketAddress Socket::get_local_address() const {
   socklen_t size = sizeof(address);
   check_system_call(getsockname(get_descriptor(), &address.generic, &size), "getsockname");
   return from_native_address(address);
+}
+
+bool Socket::is_reached_by(const SocketAddress& destination) const {
+  const SocketAddress local_address = get_local_address();
+  if (destination.port != local_address.port || (local_address.is_ipv4() && !destination.is_ipv4())) return false;
+  if (is_wildcard_address(local_address)) {
+    // A socket can bind only to this machine's addresses, which include those for broadcast and multicast.
+    const Socket probe(get_family(destination));
+    const NativeAddress address = to_native_address({.ip = destination.ip}, probe.family_);
+    return bind(probe.get_descriptor(), &address.generic, sizeof(address)) == 0;
+  }
+  // The kernel delivers a datagram for the wildcard address to the loopback address.
+  if (is_wildcard_address(destination)) return connect_to(destination).get_local_address().ip == local_address.ip;
+  return destination.ip == local_address.ip;
 }
 
 }  // namespace viewcast::osc

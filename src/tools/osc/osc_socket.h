@@ -29,6 +29,8 @@ class Socket {
   [[nodiscard]] std::error_code send_datagram(ByteSpan bytes, const SocketAddress& destination);
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
   [[nodiscard]] SocketAddress get_local_address() const;
+  // Whether this socket would get a datagram that this machine sends to `destination`.
+  [[nodiscard]] bool is_reached_by(const SocketAddress& destination) const;
 
  private:
   explicit Socket(int family);

@@ -1,9 +1,11 @@
 #include "tools/osc_bridge/cue_input.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
+#include "core/base/error.h"
 #include "tools/music/music_command.h"
-#include "tools/osc/space_time.h"
 #include "tools/osc_bridge/cue_output.h"
 #include "tools/takes/take_cue.h"
 
@@ -14,6 +16,8 @@ constexpr std::string_view kTakeStartAddress = "/viewcast/take/start";
 constexpr std::string_view kTakeStopAddress = "/viewcast/take/stop";
 constexpr size_t kMaxPacketSize = VIEWCAST_MAX_TRACK_MESSAGE_SIZE - kBundleOverhead;
 constexpr Duration kRetryInterval = 5ms;
+// Between two gateways' clocks. A larger step corrects a wrong clock, whose times must not hold up later cues.
+constexpr Duration kMaxClockStep = 5s;
 
 // A program may send back what the bridge has sent it.
 bool is_own_report(const Message& message) {
@@ -36,8 +40,14 @@ std::optional<std::string> read_take_label(const Message& message) try {
 
 }  // namespace
 
+// The clock of the space can step back at a takeover. Cues leave in the order of their times, so these must not.
+Duration CueInput::read_arrival_time(Duration space_now) {
+  if (space_now > last_arrival_time_ || space_now < last_arrival_time_ - kMaxClockStep) last_arrival_time_ = space_now;
+  return last_arrival_time_;
+}
+
 void CueInput::add_packet(Duration now, Duration space_offset, ByteSpan packet) {
-  std::vector<Message> messages = split_packet(packet);
+  std::vector<Message> messages = split_packet(packet, now + space_offset);
   std::erase_if(messages, is_own_report);
   if (messages.empty()) return;
   if (packet.size() > kMaxPacketSize)
@@ -47,10 +57,9 @@ void CueInput::add_packet(Duration now, Duration space_offset, ByteSpan packet) 
   const bool is_delayed = delay_ > 0s && std::ranges::none_of(messages, [](const Message& message) {
                             return message.space_time.has_value();
                           });
-  const Duration default_time = now + space_offset + (is_delayed ? delay_ : 0s);
-  decltype(take_commands_) take_commands;
+  const Duration default_time = read_arrival_time(now + space_offset) + (is_delayed ? delay_ : 0s);
+  ScheduledTakes take_commands;
   for (const Message& message : messages) {
-    if (message.space_time) check_space_time(*message.space_time, now + space_offset);
     const std::string_view address = message.get_address();
     if (address.starts_with(music::kCommandPrefix)) {
       music::parse_command(message);
@@ -63,14 +72,20 @@ void CueInput::add_packet(Duration now, Duration space_offset, ByteSpan packet) 
                                    music::kCommandPrefix, kTakeStartAddress, kTakeStopAddress));
     }
   }
-  take_commands_.merge(take_commands);
+  add_scheduled_takes(std::move(take_commands));
   cues_.push_back({is_delayed ? encode_bundle(packet, default_time) : ByteVector(packet.begin(), packet.end()), now});
+}
+
+void CueInput::add_scheduled_takes(ScheduledTakes takes) {
+  revision_ += takes.size();
+  take_commands_.merge(takes);
 }
 
 Duration CueInput::publish_cues(Duration now, Duration space_offset,
                                 const std::function<bool(ByteSpan payload, Duration capture_time)>& publish_cue) {
   while (!take_commands_.empty() && take_commands_.begin()->first <= now + space_offset) {
     const std::optional<std::string> label = take_commands_.extract(take_commands_.begin()).mapped();
+    ++revision_;
     const std::string text =
         takes::format_take_cue(label ? std::optional(takes::make_take_name(*label)) : std::nullopt);
     cues_.push_back({{text.begin(), text.end()}, now});

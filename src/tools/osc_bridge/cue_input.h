@@ -3,9 +3,9 @@
 
 #include <deque>
 #include <functional>
-#include <map>
 
 #include "tools/osc/osc_packet.h"
+#include "tools/osc_bridge/timed_cues.h"
 
 namespace viewcast::osc {
 
@@ -23,7 +23,10 @@ class CueInput {
   Duration publish_cues(Duration now, Duration space_offset,
                         const std::function<bool(ByteSpan payload, Duration capture_time)>& publish_cue);
   [[nodiscard]] size_t count_queued_cues() const { return cues_.size(); }
-  [[nodiscard]] size_t count_scheduled_takes() const { return take_commands_.size(); }
+  [[nodiscard]] const ScheduledTakes& get_scheduled_takes() const { return take_commands_; }
+  void add_scheduled_takes(ScheduledTakes takes);
+  // Rises with each change of get_scheduled_takes.
+  [[nodiscard]] uint64_t get_revision() const { return revision_; }
 
  private:
   struct Cue {
@@ -31,11 +34,13 @@ class CueInput {
     Duration arrival_time;
   };
 
+  Duration read_arrival_time(Duration space_now);
+
   Duration delay_;
+  Duration last_arrival_time_{};  // On the clock of the space.
   std::deque<Cue> cues_;
-  // By space time: the label of a take to start, or nothing to stop it. Recorders act on a cue at once, so it waits
-  // here.
-  std::multimap<Duration, std::optional<std::string>> take_commands_;
+  ScheduledTakes take_commands_;  // Recorders act on a cue at once, so it waits here.
+  uint64_t revision_ = 0;
 };
 
 }  // namespace viewcast::osc

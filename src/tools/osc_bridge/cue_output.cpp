@@ -2,7 +2,6 @@
 
 #include "platform/files/bounded_json.h"
 #include "tools/audio/music_message.h"
-#include "tools/osc/space_time.h"
 #include "tools/stream_io/track_calls.h"
 
 namespace viewcast::osc {
@@ -11,7 +10,7 @@ void CueOutput::add_cue(Duration now, const viewcast_track_message& cue) {
   if (cue.gap != VIEWCAST_TRACK_GAP_NONE) throw InputError(describe_gap(cue));
   const ByteSpan payload = get_payload(cue);
   if (!payload.empty() && payload[0] == '{') return;  // For the recorders of takes.
-  for (Message& message : split_packet(payload)) {
+  for (Message& message : split_packet(payload, now)) {
     if (!message.get_address().starts_with(kReservedPrefix)) add_message(now, std::move(message));
   }
 }
@@ -37,10 +36,23 @@ void CueOutput::add_music_message(Duration now, Duration capture_time, ByteSpan 
 void CueOutput::add_message(Duration now, Message message) {
   send_due_messages(now);
   if (message.space_time.value_or(now) <= now) return send_message_(message.bytes);
-  check_space_time(*message.space_time, now);
   if (scheduled_messages_.size() == kMaxScheduledCount)
     throw InputError(fmt::format("a cue was dropped, because {} already wait for their time", kMaxScheduledCount));
   scheduled_messages_.emplace(*message.space_time, std::move(message.bytes));
+  ++revision_;
+}
+
+ScheduledMessages CueOutput::list_scheduled_cues() const {
+  ScheduledMessages cues = scheduled_messages_;
+  std::erase_if(cues, [](const auto& entry) {
+    return std::string_view(reinterpret_cast<const char*>(entry.second.data())).starts_with(kReservedPrefix);
+  });
+  return cues;
+}
+
+void CueOutput::add_scheduled_messages(ScheduledMessages messages) {
+  revision_ += messages.size();
+  scheduled_messages_.merge(messages);
 }
 
 Duration CueOutput::send_due_messages(Duration now) {
@@ -48,6 +60,7 @@ Duration CueOutput::send_due_messages(Duration now) {
        entry = scheduled_messages_.erase(entry)) {
     if (entry->first > now) return entry->first;
     send_message_(entry->second);
+    ++revision_;
   }
   return Duration::max();
 }

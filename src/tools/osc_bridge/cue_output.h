@@ -3,9 +3,9 @@
 #pragma once
 
 #include <functional>
-#include <map>
 
 #include "tools/osc/osc_packet.h"
+#include "tools/osc_bridge/timed_cues.h"
 #include "viewcast/tracks.h"
 
 namespace viewcast::osc {
@@ -24,13 +24,18 @@ class CueOutput {
   void add_music_message(Duration now, Duration capture_time, ByteSpan payload);
   // Returns the time of the next message, or Duration::max().
   Duration send_due_messages(Duration now);
-  [[nodiscard]] size_t count_scheduled_messages() const { return scheduled_messages_.size(); }
+  // Without the reports of the music.
+  [[nodiscard]] ScheduledMessages list_scheduled_cues() const;
+  void add_scheduled_messages(ScheduledMessages messages);
+  // Rises with each change of list_scheduled_cues.
+  [[nodiscard]] uint64_t get_revision() const { return revision_; }
 
  private:
   void add_message(Duration now, Message message);
 
   std::function<void(ByteSpan)> send_message_;
-  std::multimap<Duration, ByteVector> scheduled_messages_;
+  ScheduledMessages scheduled_messages_;
+  uint64_t revision_ = 0;
   // Of the last status of the music.
   std::optional<uint64_t> music_revision_;
   std::optional<uint64_t> music_error_count_;

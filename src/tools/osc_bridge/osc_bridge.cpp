@@ -12,6 +12,7 @@
 #include "tools/audio/music_message.h"
 #include "tools/osc/osc_socket.h"
 #include "tools/osc/space_time.h"
+#include "tools/osc/state_file.h"
 #include "tools/osc_bridge/cue_input.h"
 #include "tools/osc_bridge/cue_output.h"
 #include "tools/stream_io/connection_log.h"
@@ -36,6 +37,12 @@ FileDescriptor open_signal_descriptor() {
   return FileDescriptor(check_system_call(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "signalfd"));
 }
 
+// Several bridges may have one viewer credential, and differ in their destinations.
+std::string get_state_path(const BridgeOptions& options) {
+  if (options.destinations.empty()) return options.connection.credential_path + ".cues";
+  return fmt::format("{}.cues-{}", options.viewer_credential_path, options.destinations[0]);
+}
+
 class Bridge {
  public:
   explicit Bridge(const BridgeOptions& options)
@@ -43,11 +50,13 @@ class Bridge {
     if (!options.connection.credential_path.empty()) open_input();
     for (const std::string& text : options.destinations) {
       const SocketAddress address = resolve_osc_address(text);
-      if (socket_ && address == socket_->get_local_address())
-        throw InputError(fmt::format("--send-to {} is the bridge's own address", text));
+      if (socket_ && socket_->is_reached_by(address))
+        throw InputError(
+            fmt::format("--send-to {} is the bridge's own address, or includes it; give --listen another port", text));
       destinations_.push_back({.address = address, .socket = Socket(get_wildcard_address(address))});
     }
     if (!options.viewer_credential_path.empty()) open_output();
+    state_file_.load_state([this](const nlohmann::json& root) { restore_timed_cues(parse_timed_cues(root)); });
   }
 
   void run() {
@@ -57,9 +66,13 @@ class Bridge {
       if (read(signal_descriptor_.get(), &signal, sizeof(signal)) > 0)
         end_time = std::min(end_time, read_api_clock() + kExitDelay);
     }
-    const size_t count =
-        input_.count_queued_cues() + input_.count_scheduled_takes() + output_.count_scheduled_messages();
+    const size_t timed_count = get_revision() > 0 ? store_timed_cues() : 0;
+    const size_t count = input_.count_queued_cues() + (state_file_.wait_for_write() ? 0 : timed_count);
     if (count > 0) throw std::runtime_error(fmt::format("{} waiting cues were dropped at the exit", count));
+    if (timed_count > 0) {
+      throw std::runtime_error(fmt::format(
+          "{} waiting cues are stored, and are dropped unless the bridge restarts before their time", timed_count));
+    }
   }
 
  private:
@@ -100,9 +113,33 @@ class Bridge {
     write_log_line("the OSC bridge sends the cues of the space to {}", fmt::join(options_.destinations, ", "));
   }
 
+  void update_space_offset() {
+    space_offset_ = space_clock_.read_offset((subscriber_ ? subscriber_ : publisher_).value().client);
+  }
+
+  [[nodiscard]] uint64_t get_revision() const { return input_.get_revision() + output_.get_revision(); }
+
+  // Returns their number.
+  size_t store_timed_cues() {
+    TimedCues cues{.messages = output_.list_scheduled_cues(), .takes = input_.get_scheduled_takes()};
+    const size_t count = cues.count_cues();
+    state_file_.store_state(read_api_clock(), get_revision(), std::bind_front(format_timed_cues, std::move(cues)));
+    return count;
+  }
+
+  void restore_timed_cues(TimedCues cues) {
+    update_space_offset();
+    if (const size_t count = cues.remove_due_cues(read_api_clock() + space_offset_); count > 0)
+      report_error(fmt::format("{} timed cues were due while the bridge was down, and are dropped", count));
+    if (!publisher_) cues.takes.clear();
+    output_.add_scheduled_messages(std::move(cues.messages));
+    input_.add_scheduled_takes(std::move(cues.takes));
+    write_log_line("{} timed cues are restored", store_timed_cues());
+  }
+
   // Returns the time of the next turn.
   Duration run_turn() {
-    space_offset_ = space_clock_.read_offset((subscriber_ ? subscriber_ : publisher_).value().client);
+    update_space_offset();
     Duration next_time = read_api_clock() + kStatusInterval;
     if (publisher_ && socket_) {
       receive_packets(*socket_);
@@ -119,6 +156,7 @@ class Bridge {
       next_time = std::min(next_time + space_offset_, due_time) - space_offset_;
       subscriber_->log.record_state(subscriber_->client);
     }
+    if (state_file_.is_write_due(read_api_clock(), get_revision())) store_timed_cues();
     return next_time;
   }
 
@@ -183,6 +221,7 @@ class Bridge {
   FileDescriptor signal_descriptor_ = open_signal_descriptor();
   CueInput input_;
   CueOutput output_;
+  StateFile state_file_{get_state_path(options_)};
   std::string own_track_;
   std::optional<Socket> socket_;
   std::vector<Destination> destinations_;

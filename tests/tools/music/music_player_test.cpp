@@ -109,6 +109,101 @@ TEST_F(MusicPlayerTest, CancelDiscardsScheduledCommandsAndAReleasedButtonDoesNot
   EXPECT_THAT(list_onsets(player.render_block(0s, kSecond)), ElementsAre());
 }
 
+TEST_F(MusicPlayerTest, ATimedCancelDiscardsOnlyTheCommandsThatCameBeforeIt) {
+  MusicPlayer player({write_piece("duet.wav")});
+  send_command(player, "pause", {}, 500ms);
+  send_command(player, "cancel", {}, 100ms);
+  send_command(player, "play", {}, 250ms);
+  player.render_block(0s, kSecond);
+  EXPECT_EQ(player.get_status()["position_s"], 0.75);
+}
+
+TEST_F(MusicPlayerTest, AButtonCountsInOneBarAndTheString1OneBeat) {
+  for (const auto& [argument, position_s] : {std::pair<osc::Argument, double>(1.0, -4), {"1", -1}, {2.0, -2}}) {
+    MusicPlayer player({write_piece("duet.wav")});
+    send_command(player, "count_in", {argument});
+    send_command(player, "count_in", {0.0});
+    player.render_block(0s, 1);
+    EXPECT_EQ(player.get_status()["position_s"], position_s);
+    EXPECT_THROW(send_command(player, "count_in", {"0"}), InputError);
+  }
+}
+
+TEST_F(MusicPlayerTest, PauseAndCancelDoNotWaitForALoad) {
+  write_piece("short.wav");
+  write_piece("long.wav");
+  std::promise<void> load_end;
+  MusicPlayer player({directory_.get_path()}, [&](const std::filesystem::path& path) {
+    if (path.filename() == "long.wav") load_end.get_future().wait();
+    return load_piece(path);
+  });
+  send_command(player, "load", {"short"});
+  wait_for_results(player, 1);
+  send_command(player, "play");
+  send_command(player, "pause", {}, 250ms);
+  send_command(player, "play", {}, 750ms);
+  send_command(player, "cancel", {}, 500ms);
+  send_command(player, "load", {"long"});
+  send_command(player, "play");
+  EXPECT_EQ(std::ranges::count(player.render_block(0s, kSecond), kLevel), 2 * kSecond / 4);
+  EXPECT_EQ(results_.size(), 4);
+  load_end.set_value();
+  wait_for_results(player, 6);
+  EXPECT_EQ(results_, std::vector<std::string>(6));
+  EXPECT_EQ(player.describe_state(), "long.wav: paused at 0:00.0 of 0:04.0");
+}
+
+TEST_F(MusicPlayerTest, APieceThatDoesNotFitTheMemoryIsRefused) {
+  write_piece("short.wav");
+  write_piece("long.wav");
+  MusicPlayer player({directory_.get_path()}, [](const std::filesystem::path& path) {
+    if (path.filename() == "long.wav") throw std::bad_alloc();
+    return load_piece(path);
+  });
+  send_command(player, "load", {"short"});
+  send_command(player, "load", {"long"});
+  wait_for_results(player, 2);
+  EXPECT_THAT(results_, ElementsAre("", HasSubstr("does not fit the memory")));
+  EXPECT_EQ(player.get_status()["piece"], "short.wav");
+}
+
+TEST_F(MusicPlayerTest, ANumberNeverSelectsAnotherPieceThanTheListedOne) {
+  for (int number = 1; number <= 10; ++number) write_piece(std::to_string(number) + ".wav");
+  MusicPlayer player({directory_.get_path()});
+  send_command(player, "load", {"10"});
+  wait_for_results(player, 1);
+  EXPECT_EQ(player.get_status()["piece"], "10.wav");
+  EXPECT_EQ(player.get_status()["piece_number"], 10);
+  write_piece("0.wav");
+  send_command(player, "load", {"2"});
+  send_command(player, "load", {"2.wav"});
+  wait_for_results(player, 3);
+  EXPECT_THAT(results_, ElementsAre("", HasSubstr("the number of \"1.wav\" and the name of \"2.wav\""), ""));
+}
+
+TEST_F(MusicPlayerTest, ARestoredPlayerContinuesWhereTheMusicWouldBe) {
+  write_piece("duet.wav");
+  write_piece("solo.wav");
+  MusicPlayer player({directory_.get_path()});
+  send_command(player, "load", {"solo"});
+  send_command(player, "tempo", {60.0, 3.0});
+  wait_for_results(player, 2);
+  send_command(player, "count_in", {2.0});
+  send_command(player, "pause", {}, 15s);
+  player.render_block(10s, kSecond);
+  const nlohmann::json snapshot = player.make_snapshot(11s);
+  const auto restore_player = [&](Duration space_time) {
+    MusicPlayer restored({directory_.get_path()});
+    restored.restore_snapshot(snapshot, space_time, [](const std::string& error) { EXPECT_EQ(error, ""); });
+    return restored.describe_state();
+  };
+  EXPECT_THAT(restore_player(11s + 500ms), HasSubstr("solo.wav: counting in"));
+  EXPECT_THAT(restore_player(13s), HasSubstr("solo.wav: playing at 0:01.0 of 0:04.0, 60 beats a minute, 3 a bar; sch"));
+  EXPECT_THAT(restore_player(1000h), HasSubstr("solo.wav: paused at 0:03.0"));
+  remove(directory_.get_path() / "solo.wav");
+  EXPECT_THROW(restore_player(13s), InputError);
+}
+
 TEST_F(MusicPlayerTest, ARefusedCommandKeepsThePieceItsTempoAndItsPosition) {
   write_piece("Pas de deux é.WAV");
   std::ofstream(directory_.get_path() / "notes.mp3") << "not audio";

@@ -37,6 +37,22 @@ TEST(OscPacketTest, AnImmediateBundleHasNoTimeAndANestedOneIsNotEarlierThanItsPa
   EXPECT_EQ(split_packet(encode_bundle(encode_bundle(bundle, 5s), 9s))[1].space_time, 9s);
 }
 
+TEST(OscPacketTest, ALongPastTimeTagIsImmediateAndADistantFutureOneIsRefused) {
+  constexpr Duration kNow = 1'800'000'000s;
+  constexpr Duration kYear1900 = -2'208'988'800s;
+  const ByteVector message = encode_message("/go", {});
+  // An uptime, the seconds since 1970, and a clock that was never set.
+  for (const Duration time : {kYear1900 + 1234s, kYear1900 + kNow, Duration(1000s), kNow - 25h}) {
+    const ByteVector bundle = encode_bundle(message, time);
+    EXPECT_EQ(split_packet(bundle, kNow).at(0).space_time, std::nullopt);
+    EXPECT_EQ(split_packet(encode_bundle(bundle, kNow + 1s), kNow).at(0).space_time, kNow + 1s);
+  }
+  EXPECT_EQ(split_packet(encode_bundle(message, kNow - 1min), kNow).at(0).space_time, kNow - 1min);
+  EXPECT_THROW(split_packet(encode_bundle(message, kNow + 25h), kNow), InputError);
+  constexpr Duration kWrapTime = kYear1900 + 4'294'967'296s;
+  EXPECT_EQ(split_packet(encode_bundle(message, kWrapTime + 1h), kWrapTime - 1h).at(0).space_time, kWrapTime + 1h);
+}
+
 TEST(OscPacketTest, CarriesColoursAndArraysUnread) {
   for (const std::string_view text : {"/a\0\0,r\0\0\1\2\3\4"sv, "/a\0\0,[i]\0\0\0\0\0\0\0\1"sv}) {
     const std::vector<Message> messages = split_packet(make_bytes(text));

@@ -1,0 +1,65 @@
+// The part of MusicPlayer that outlasts a restart.
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "core/base/error.h"
+#include "tools/audio/opus_codec.h"
+#include "tools/music/music_player.h"
+
+namespace viewcast::music {
+
+// These names and PlayState's values are a file format.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tempo, beats_per_minute, beats_per_bar, first_beat_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlayheadSnapshot, state, position, entry_position, count_in_tempo)
+
+namespace {
+
+// A command is stored as the OSC message that it came in, so that parse_command checks it again.
+nlohmann::json format_request(const Request& request, Duration default_time) {
+  return {{"message", nlohmann::json::binary(request.command.message)},
+          {"space_time_us", request.space_time.value_or(default_time).count()}};
+}
+
+Request parse_request(const nlohmann::json& entry, const std::function<void(const std::string&)>& on_result) {
+  const std::vector<osc::Message> messages = osc::split_packet(entry.at("message").get_binary());
+  if (messages.size() != 1 || !messages[0].get_address().starts_with(kCommandPrefix))
+    throw InputError("a stored message is no command of the player");
+  return {.command = parse_command(messages[0]),
+          .space_time = Duration(entry.at("space_time_us").get<int64_t>()),
+          .on_result = on_result};
+}
+
+}  // namespace
+
+nlohmann::json MusicPlayer::make_snapshot(Duration space_time) const {
+  std::map<uint64_t, const Request*> requests;
+  for (const QueuedRequest& request : due_requests_) requests[request.sequence] = &request;
+  for (const auto& [time, request] : scheduled_requests_) requests[request.sequence] = &request;
+  nlohmann::json snapshot{{"space_time_us", space_time.count()},
+                          {"piece", piece_path_.native()},
+                          {"playhead", playhead_.make_snapshot()},
+                          {"tempos", nlohmann::json::object()},
+                          {"requests", nlohmann::json::array()}};
+  for (const auto& [path, tempo] : tempos_) snapshot["tempos"][path.native()] = tempo;
+  for (const auto& [sequence, request] : requests) snapshot["requests"].push_back(format_request(*request, space_time));
+  return snapshot;
+}
+
+void MusicPlayer::restore_snapshot(const nlohmann::json& snapshot, Duration space_time,
+                                   const std::function<void(const std::string& error)>& on_result) {
+  for (const auto& [path, tempo] : snapshot.at("tempos").items()) tempos_[path] = tempo.get<Tempo>();
+  if (const auto tempo = tempos_.find(piece_path_); tempo != tempos_.end()) playhead_.set_tempo(tempo->second);
+  if (const std::filesystem::path path = snapshot.at("piece").get<std::string>(); !path.empty()) {
+    if (std::ranges::find(pieces_, path) == pieces_.end())
+      throw InputError(fmt::format("\"{}\" is no longer a piece", osc::format_untrusted_text(path.native())));
+    if (path != piece_path_) set_piece(path, decode_piece(path));
+    playhead_.restore_snapshot(snapshot.at("playhead").get<PlayheadSnapshot>());
+  }
+  for (const nlohmann::json& entry : snapshot.at("requests")) add_request(parse_request(entry, on_result));
+  const Duration snapshot_time(snapshot.at("space_time_us").get<int64_t>());
+  skip_block(snapshot_time, audio::to_sample_count(space_time - snapshot_time));
+  ++revision_;
+}
+
+}  // namespace viewcast::music
