@@ -8,6 +8,7 @@ import unittest
 from support import DEADLINE_MS, EXECUTABLE
 
 import viewcast
+from viewcast import tracks
 from viewcast_tools.local_site import TIMEOUT_S, LocalSite, wait_until
 
 JOIN_TIMEOUT_S = 3
@@ -144,6 +145,41 @@ class TakeTest(unittest.TestCase):
         exit_code, log = self.run_command("take", "merge", *directories, "--output", "take.mcap")
         self.assertEqual(exit_code, 1, log)
         self.assertIn("(its recorder was stopped)", log)
+
+    def test_a_late_recorder_has_the_messages_since_the_cue_or_a_gap(self):
+        self.site.run_command("credential", "issue", "space", "track", "studio/cues", "studio/marks")
+        _, publish_frames = self.create_publishers(2)
+        recorder = self.start_recorder()
+        cues, marks = (
+            self.enterContext(tracks.TrackClient([self.site.address], self.site.get_credential(f"track-{name}")))
+            for name in ("cues", "marks")
+        )
+        wait_until(
+            lambda: publish_frames() or not (cues.get_connection_error() or marks.get_connection_error()),
+            self.site.gateway.read_log,
+        )
+        cue_time_us = cues.get_time_us()
+        marks.publish_message(b"first mark")
+        wait_until(lambda: publish_frames() or cues.get_time_us() > cue_time_us + 500_000, recorder.read_log)
+        cues.publish_message(b'{"take": "late"}', capture_time_us=cue_time_us)
+        wait_until(lambda: publish_frames() or "recording late" in recorder.read_log(), recorder.read_log)
+        self.send_cue("stop", publish_frames=publish_frames)
+        _, log = self.run_command("take", "merge", "takes/on-air/late", "--output", "take.mcap")
+        has_mark = b"first mark" in (self.site.directory / "take.mcap").read_bytes()
+        self.assertTrue(has_mark or "no part covers the start" in log, log)
+
+    def test_a_recorder_reports_the_take_that_its_predecessor_left_unfinished(self):
+        _, publish_frames = self.create_publishers(2)
+        recorder = self.start_recorder()
+        self.send_cue("start", "first", publish_frames=publish_frames)
+        recorder.process.kill()
+        recorder.process.wait()
+        # The successor does not resume the take, as after a long time.
+        (self.site.directory / "takes/studio.take-state.json").unlink(missing_ok=True)
+        self.start_recorder()
+        exit_code, log = self.send_cue("stop", publish_frames=publish_frames)
+        self.assertEqual(exit_code, 1, log)
+        self.assertRegex(log, r"studio: .*-first")
 
     def test_bad_commands_name_their_cause(self):
         for arguments, exit_code, message in [

@@ -102,7 +102,7 @@ void TrackCompleteness::record_listing(const viewcast_track_info& info, TimePoin
 
 void TrackCompleteness::record_sites(TimePoint now, std::span<const std::string> known_names,
                                      std::span<const std::string> unreachable_names) {
-  if (now > stop_time_) return;
+  if (now > stop_time_) return verify_site_ends(now, unreachable_names);
   for (const auto names : {known_names, unreachable_names}) {
     for (const std::string& name : names) {
       if (!has_site_list_) add_site(name);
@@ -126,6 +126,24 @@ void TrackCompleteness::record_sites(TimePoint now, std::span<const std::string>
   }
 }
 
+void TrackCompleteness::stop_recording(TimePoint stop_time, SiteId own_site) {
+  stop_time_ = stop_time;
+  for (auto& [id, site] : sites_)
+    site.is_end_pending = id != own_site && !site.name.empty() && has_open_pattern(site.name);
+}
+
+// The tracks of an outage that has ended are fetched afterwards. Nothing is known of one that outlasts the recording.
+void TrackCompleteness::verify_site_ends(TimePoint now, std::span<const std::string> unreachable_names) {
+  for (auto& [id, site] : sites_) {
+    if (!site.is_end_pending) continue;
+    const bool has_later_report = std::ranges::any_of(tracks_, [&, site_id = id](const auto& entry) {
+      return make_site_id(get_site_part(entry.first)) == site_id && entry.second.verified_time > stop_time_;
+    });
+    site.is_unreachable_at_end = !has_later_report && std::ranges::count(unreachable_names, id, make_site_id) > 0;
+    site.is_end_pending = !has_later_report && !site.is_unreachable_at_end && now < stop_time_ + kOutageListingDelay;
+  }
+}
+
 bool TrackCompleteness::has_track(const std::string& pattern, bool includes_ended_tracks) const {
   return std::ranges::any_of(tracks_, [&](const auto& entry) {
     return matches_pattern(pattern, entry.first) && (includes_ended_tracks || !entry.second.has_ended());
@@ -142,7 +160,8 @@ bool TrackCompleteness::has_open_pattern(const std::string& site_name) const {
 
 bool TrackCompleteness::expects_messages() const {
   return std::ranges::any_of(std::views::values(tracks_),
-                             [this](const Track& track) { return !track.is_verified_after(stop_time_); });
+                             [this](const Track& track) { return !track.is_verified_after(stop_time_); }) ||
+         std::ranges::any_of(std::views::values(sites_), &Site::is_end_pending);
 }
 
 void TrackCompleteness::append_accounts(std::vector<SourceAccount>& accounts) const {
@@ -159,7 +178,10 @@ void TrackCompleteness::append_accounts(std::vector<SourceAccount>& accounts) co
 void TrackCompleteness::append_site_verdict(Duration max_gap, Verdict& verdict) const {
   std::vector<std::string> covered_names;
   for (const Site& site : std::views::values(sites_)) {
-    if (site.longest_outage <= max_gap) {
+    if (site.longest_outage <= max_gap && site.is_unreachable_at_end && max_gap <= kMaxSiteOutage) {
+      verdict.failures.push_back(
+          fmt::format("site {} was unreachable at the end, and may have had a matching track", site.name));
+    } else if (site.longest_outage <= max_gap) {
       if (!site.name.empty() && site.reachable_time > start_time_) covered_names.push_back(site.name);
     } else if (site.name.empty()) {
       verdict.failures.emplace_back(

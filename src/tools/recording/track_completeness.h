@@ -28,6 +28,10 @@ class TrackCompleteness {
   // A gateway stops serving a viewer that is silent for this long, so a longer stall of the recorder is an outage.
   static constexpr Duration kMaxStall = 3s;
 
+  // A gateway lists a site as unreachable after 3.2 s of silence. So it lists an outage that has lasted for
+  // kMaxSiteOutage at the stop within this time after the stop.
+  static constexpr Duration kOutageListingDelay = 1500ms;
+
   // `site_names` are the sites that a wildcard must cover. Without any, it covers all that the gateway knows.
   TrackCompleteness(std::vector<std::string> patterns, std::span<const std::string> site_names, TimePoint start_time);
 
@@ -40,9 +44,10 @@ class TrackCompleteness {
   // Without a gateway, both lists are empty.
   void record_sites(TimePoint now, std::span<const std::string> known_names,
                     std::span<const std::string> unreachable_names);
-  void stop_recording(TimePoint stop_time) { stop_time_ = stop_time; }
+  // The recorder's gateway needs no time to list an outage of own_site.
+  void stop_recording(TimePoint stop_time, SiteId own_site);
 
-  // Whether a track is not yet verified up to the stop.
+  // Whether a track, or a site that may have one, is not yet verified up to the stop.
   [[nodiscard]] bool expects_messages() const;
   // Call it once, after stop_recording.
   void append_verdict(const Tolerances& tolerances, Verdict& verdict);
@@ -69,14 +74,17 @@ class TrackCompleteness {
   struct Site {
     std::string name;
     bool is_reachable = false;
+    bool is_end_pending = false;  // After the stop: the gateway may yet list an outage that began before it.
     TimePoint reachable_time;
     SourceReport report;        // Of the outages that have ended.
     std::optional<Gap> outage;  // The present one, once it exceeds kMaxSiteOutage.
     Duration longest_outage{};
+    bool is_unreachable_at_end = false;
   };
 
   Track& find_or_add_track(const std::string& name);
   void add_site(const std::string& name);
+  void verify_site_ends(TimePoint now, std::span<const std::string> unreachable_names);
   // Whether a pattern may match an unknown track of the site.
   [[nodiscard]] bool has_open_pattern(const std::string& site_name) const;
   [[nodiscard]] bool has_track(const std::string& pattern, bool includes_ended_tracks) const;

@@ -4,6 +4,7 @@
 
 #include "core/base/error.h"
 #include "platform/runtime/process_clock.h"
+#include "platform/security/credential.h"
 #include "sdk/client/track_inspection.h"
 #include "tools/stream_io/stream_commands.h"
 
@@ -14,6 +15,7 @@ TrackRecorder::TrackRecorder(const RecordOptions& options, Duration backlog)
       completeness_(options.tracks, options.site_names, TimePoint(read_api_clock())) {
   if (options.tracks.empty()) return;
   client_.emplace(create_client<TrackClient>(options.connection, viewcast_track_client_options{}));
+  own_site_ = Credential::load_file(options.connection.credential_path).get_identity().get_site_id();
   if (set_backdated_subscriptions(*client_->get_handle(), detail::get_c_strings(options.tracks), backlog) !=
       VIEWCAST_OK)
     throw InputError(viewcast_get_last_error());
@@ -25,7 +27,7 @@ bool TrackRecorder::is_excluded(const std::string& track_name) const {
 }
 
 void TrackRecorder::stop_recording() {
-  completeness_.stop_recording(TimePoint(read_api_clock()));
+  completeness_.stop_recording(TimePoint(read_api_clock()), own_site_);
 }
 
 void TrackRecorder::write_messages(RecordingSink& sink, int64_t unix_offset_us,

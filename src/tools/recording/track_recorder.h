@@ -25,6 +25,7 @@ class TrackRecorder {
 
   std::vector<std::string> excluded_patterns_;
   std::optional<TrackClient> client_;
+  SiteId own_site_ = SiteId::kNone;
   TrackCompleteness completeness_;
 };
 

@@ -60,7 +60,7 @@ class TrackCompletenessTest : public testing::Test {
   }
 
   Verdict finish_recording(bool has_later_report = true) {
-    completeness.stop_recording(TimePoint(kStopTime));
+    completeness.stop_recording(TimePoint(kStopTime), make_site_id("a"));
     if (has_later_report) record_idle_report(kStopTime + 100ms);
     Verdict verdict;
     completeness.append_verdict(tolerances, verdict);
@@ -123,7 +123,7 @@ TEST_F(TrackCompletenessTest, WithheldMessagesAreNamedAndAreNoLoss) {
 
 TEST_F(TrackCompletenessTest, AMessageAfterTheStopConfirmsTheEndAndIsNotRecorded) {
   EXPECT_TRUE(record_message(1s));
-  completeness.stop_recording(TimePoint(kStopTime));
+  completeness.stop_recording(TimePoint(kStopTime), make_site_id("a"));
   EXPECT_TRUE(record_message(kStopTime));
   EXPECT_TRUE(completeness.expects_messages());
   EXPECT_FALSE(record_message(kStopTime + 1ms));
@@ -161,7 +161,7 @@ TEST_F(TrackCompletenessTest, AClosedTrackEndsWithoutAGap) {
   record_message(1s);
   close_track(2s);
   record_sites(0s, kStopTime, {"a"}, {});
-  completeness.stop_recording(TimePoint(kStopTime));
+  completeness.stop_recording(TimePoint(kStopTime), make_site_id("a"));
   EXPECT_FALSE(completeness.expects_messages());
   EXPECT_THAT(finish_recording(/*has_later_report=*/false).failures, IsEmpty());
 }
@@ -257,6 +257,22 @@ TEST_F(TrackCompletenessTest, OnlyALongStallOfTheRecorderIsAnOutage) {
     record_sites(0s, 1s, {"a"}, {});
     record_sites(1s + stall, kStopTime, {"a"}, {});
     EXPECT_EQ(finish_recording().failures.empty(), stall == TrackCompleteness::kMaxStall);
+  }
+}
+
+TEST_F(TrackCompletenessTest, AnOutageThatTheGatewayListsOnlyAfterTheStopFailsAWildcard) {
+  for (const Names& unreachable_names : {Names{}, Names{"b"}}) {
+    start_recording({"*/cues"});
+    record_sites(0s, kStopTime, {"a", "b"}, {});
+    completeness.stop_recording(TimePoint(kStopTime), make_site_id("a"));
+    record_idle_report(kStopTime + 100ms);
+    record_sites(kStopTime + 100ms, kStopTime + 1100ms, {"a", "b"}, {});
+    EXPECT_TRUE(completeness.expects_messages());
+    record_sites(kStopTime + 1200ms, kStopTime + 1500ms, {"a", "b"}, unreachable_names);
+    EXPECT_FALSE(completeness.expects_messages());
+    Verdict verdict;
+    completeness.append_verdict(tolerances, verdict);
+    EXPECT_EQ(verdict.failures.size(), unreachable_names.size());
   }
 }
 
