@@ -281,11 +281,7 @@ void run_gateway(const GatewayHostOptions& options) {
           load_web_settings(*file.http, GatewayBrowsers::kMaxConnectionCount), credential,
           GatewayThread{hosted.get_gateway(), *security, host},
           [&](StatusPoll poll) { return read_status(std::move(poll), hosted.get_gateway(), host); },
-          [&](const HttpRequest& request) { return hosted.get_air_endpoint().handle_request(request); },
-          [&](const PeerCredential& viewer) {
-            return call_on_gateway_thread(
-                       host, [&security, viewer](TimePoint /*now*/) { return security->is_revoked(viewer); }) == true;
-          });
+          [&](const HttpRequest& request) { return hosted.get_air_endpoint().handle_request(request); });
     });
     hosted.set_web_service(*web_service);
     hosted.write_log(read_process_clock(), "serves " + web_service->get_url());

@@ -35,10 +35,8 @@ class DocumentSocket final : public WebSocketHandler {
 }  // namespace
 
 GatewayWebService::GatewayWebService(WebSettings settings, Credential gateway_credential, const GatewayThread& thread,
-                                     StatusReader read_status, RequestHandler handle_air_request,
-                                     RevocationCheck is_revoked)
+                                     StatusReader read_status, RequestHandler handle_air_request)
     : handle_air_request_(std::move(handle_air_request)),
-      is_revoked_(std::move(is_revoked)),
       monitor_(std::move(read_status)),
       thread_(thread),
       site_urls_(std::move(settings.site_urls)),

@@ -15,11 +15,10 @@ namespace viewcast {
 class GatewayWebService final : HttpApplication {
  public:
   using RequestHandler = std::function<HttpResponse(const HttpRequest& request)>;
-  using RevocationCheck = std::function<bool(const PeerCredential& credential)>;
 
   // Call it on the gateway's thread. Throws InputError if the listener cannot be bound.
   GatewayWebService(WebSettings settings, Credential gateway_credential, const GatewayThread& thread,
-                    StatusReader read_status, RequestHandler handle_air_request, RevocationCheck is_revoked);
+                    StatusReader read_status, RequestHandler handle_air_request);
 
   // Call it on the gateway's thread, in each of its turns.
   void advance(TimePoint now) { browsers_.advance(now); }
@@ -41,7 +40,6 @@ class GatewayWebService final : HttpApplication {
   std::unique_ptr<WebSocketHandler> open_publisher_socket(const HttpRequest& request, WebSocketNotifier notify);
 
   RequestHandler handle_air_request_;
-  RevocationCheck is_revoked_;
   MonitorThread monitor_;
   std::shared_ptr<int> document_socket_counter_ = std::make_shared<int>();      // Each open DocumentSocket shares it.
   std::map<CredentialSerial, std::shared_ptr<int>> publisher_socket_counters_;  // Likewise for PublisherSocket.
