@@ -109,22 +109,6 @@ AirRun plan_requests(const scenario::Scenario& schedule) {
   return run;
 }
 
-// Returns the confirmed `off` that holds for the camera at capture_time, or null.
-const AirRequest* find_off_in_force(const AirRun& run, uint16_t camera_index, Duration capture_time) {
-  const AirRequest* result = nullptr;
-  for (const AirRequest& request : run.requests) {
-    if (!request.is_applied || request.time > capture_time ||
-        request.camera_index.value_or(camera_index) != camera_index)
-      continue;
-    if (!request.is_off_air) {
-      result = nullptr;
-    } else if (request.confirmation_time.value_or(Duration::max()) < capture_time) {
-      result = &request;
-    }
-  }
-  return result;
-}
-
 std::optional<std::string> find_leak(const scenario::Scenario& schedule, const AirRun& run,
                                      const history::RunHistory& history) {
   std::map<uint64_t, std::string> private_frames;  // By digest.

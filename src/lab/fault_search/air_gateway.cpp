@@ -75,6 +75,21 @@ class AirGateway final : public simulator::Program {
 
 }  // namespace
 
+const AirRequest* find_off_in_force(const AirRun& run, uint16_t camera_index, Duration capture_time) {
+  const AirRequest* result = nullptr;
+  for (const AirRequest& request : run.requests) {
+    if (!request.is_applied || request.time > capture_time ||
+        request.camera_index.value_or(camera_index) != camera_index)
+      continue;
+    if (!request.is_off_air) {
+      result = nullptr;
+    } else if (request.confirmation_time.value_or(Duration::max()) < capture_time) {
+      result = &request;
+    }
+  }
+  return result;
+}
+
 std::unique_ptr<simulator::Program> create_air_gateway(simulator::ProgramEnvironment environment, AirRun& run) {
   return std::make_unique<AirGateway>(std::move(environment), run);
 }

@@ -32,6 +32,9 @@ struct AirRun {
   std::map<uint16_t, std::vector<AirLedger>> disks;  // By gateway index: each content that the disk has had.
 };
 
+// Returns the confirmed `off` that holds for the camera at capture_time, or null.
+const AirRequest* find_off_in_force(const AirRun& run, uint16_t camera_index, Duration capture_time);
+
 // `environment` is that of a gateway of the studio.
 std::unique_ptr<simulator::Program> create_air_gateway(simulator::ProgramEnvironment environment, AirRun& run);
 

@@ -15,6 +15,7 @@
 #include "lab/fault_search/field_conditions.h"
 #include "lab/fault_search/invariants.h"
 #include "lab/fault_search/lasting_faults.h"
+#include "lab/fault_search/overtaking_check.h"
 #include "lab/fault_search/path_check.h"
 #include "lab/fault_search/recovery_checks.h"
 #include "lab/fault_search/rule_severity.h"
@@ -193,9 +194,10 @@ Verdict check_schedule(const scenario::Scenario& schedule) {
     if (const auto violation = check.find_violation(schedule, history))
       failures.push_back({std::string(check.name), *violation});
   }
-  constexpr uint64_t kAirCheckSeedInterval = 4;  // It needs a second run.
-  if (const auto verdict = schedule.seed % kAirCheckSeedInterval == 0 ? check_air_promise(schedule) : std::nullopt)
-    failures.push_back(*verdict);
+  // Each of these two checks needs a second run, so it gets a quarter of the seeds.
+  const uint64_t seed_class = schedule.seed % 4;
+  if (const auto verdict = seed_class == 0 ? check_air_promise(schedule) : std::nullopt) failures.push_back(*verdict);
+  if (const auto verdict = seed_class == 2 ? check_overtaking(schedule) : std::nullopt) failures.push_back(*verdict);
   if (!failures.empty()) return std::ranges::max(failures, {}, get_verdict_severity);
   return compare_with_fault_free_run(schedule, history, compute_recovered_quality(schedule, report));
 }
