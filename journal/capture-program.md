@@ -30,5 +30,11 @@ pixels are registered, where the example projected every pixel.
 - A frame of another size than the learned room first ended the process. A RealSense that reconnects on USB 2 does that,
   and would have stopped the machine's other cameras.
 
+**A camera's fault.** Ending only the failed camera would lose it for good, where a supervisor used to restart the whole
+command. So it keeps reconnecting, and the command exits only when no camera is usable.
+
+**Aligning directories.** A take's positions are the union of its cameras' numbers. Dividing each number by the median
+step was rejected: it would stretch a take that was subsampled unevenly, or whose names are clock times.
+
 **Not done.** No camera was tested as hardware. A bumped camera is reported only in the log. A studio with several
 machines locates its dancers from the cameras of one.

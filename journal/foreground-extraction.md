@@ -35,6 +35,13 @@ to 0.91, 1.06 and 0.77 ms. The output is identical.
   with a full block in front of a median, or with over 1% of full blocks. Near those, no reading below the median counts.
   The specks are again at most 166 pixels. With persons in 8 of 26 learned images, `walk` keeps 99.7% on average and
   99.0% in its worst frame. The first frame after learning takes about 80 ms instead of 12.
+- The median is the person wherever one covers a pixel in over half of the images. It is now at least the median of the
+  farthest surface that a sixth of them show. That alone kept 80% of a leg, because the lowest 30 cm are as near to the
+  floor as a sensor's noise; there, the images without the person decide. With 30 images of `walk`'s busy part learned,
+  the worst of 8 frames keeps 98% of the pixels that the empty room leaves, instead of 74%. Rooms that were learned empty
+  gave the same pixel counts. With the whole take learned, the specks in empty frames rose from at most 446 to 744 pixels.
+  Digesting 30 images takes about 260 ms instead of 170. A missing reading is no such surface, because a dark wall
+  or a person's shadow would then leave the wall unlearned.
 
 **Not solved.** A foot that something hides from its leg, and that stays below the first threshold, is removed. A
 lying dancer was tested only on rendered depths.

@@ -4,6 +4,7 @@
 #include <iostream>
 #include <map>
 #include <optional>
+#include <random>
 #include <thread>
 
 #include "frame_output.h"
@@ -75,16 +76,32 @@ std::optional<int64_t> get_exposure_time_us(const rs2::frame& frame) {
 }
 
 // `any` is refused among several cameras, because their order may change, and each has its own pose.
-rs2::device find_device(const std::vector<rs2::device>& devices, const std::string& serial) {
-  std::string serials;
-  for (const rs2::device& device : devices) {
-    if (!device.supports(RS2_CAMERA_INFO_SERIAL_NUMBER)) continue;
-    const std::string own_serial = device.get_info(RS2_CAMERA_INFO_SERIAL_NUMBER);
-    if (serial == own_serial || (serial == "any" && devices.size() == 1)) return device;
-    serials += (serials.empty() ? "" : ", ") + own_serial;
+//
+// Only an open camera tells its serial number. So another driver that is searching may hold this one's camera for a
+// moment, and the search is repeated after a random delay, which keeps the two from colliding again.
+rs2::device find_device(const DeviceList& devices, const std::string& serial) {
+  constexpr int kMaxAttemptCount = 3;
+  constexpr unsigned kMaxRetryDelayMs = 500;
+  for (int attempt = 1;; ++attempt) {
+    std::string serials;
+    std::string open_errors;
+    for (uint32_t index = 0; index < devices.device_count; ++index) {
+      try {
+        rs2::device device = devices.open_device(index);
+        if (!device.supports(RS2_CAMERA_INFO_SERIAL_NUMBER)) continue;
+        const std::string own_serial = device.get_info(RS2_CAMERA_INFO_SERIAL_NUMBER);
+        if (serial == own_serial || (serial == "any" && devices.device_count == 1)) return device;
+        serials += (serials.empty() ? "" : ", ") + own_serial;
+      } catch (const std::runtime_error& error) {
+        open_errors += std::string("; another camera is in use or cannot be opened: ") + error.what();
+      }
+    }
+    if (open_errors.empty() || attempt == kMaxAttemptCount) {
+      throw std::runtime_error("device = " + serial + ", but the available cameras have the serial numbers [" +
+                               serials + "]" + open_errors);
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(std::random_device()() % kMaxRetryDelayMs));
   }
-  throw std::runtime_error("device = " + serial + ", but the connected cameras have the serial numbers [" + serials +
-                           "]");
 }
 
 // Returns whether any sensor has the option.
@@ -151,7 +168,7 @@ void submit_frames(const rs2::syncer& syncer, FrameOutput& output) try {
 
 }  // namespace
 
-void run_realsense_driver(const std::vector<rs2::device>& devices, const std::vector<std::string>& arguments) try {
+void run_realsense_driver(const DeviceList& devices, const std::vector<std::string>& arguments) try {
   // The values of RS2_OPTION_INTER_CAM_SYNC_MODE.
   const std::map<std::string, float> sync_modes{{"master", 1}, {"slave", 2}};
   if (arguments.empty() || arguments.size() > 2 || (arguments.size() == 2 && !sync_modes.contains(arguments[1])))
@@ -164,7 +181,7 @@ void run_realsense_driver(const std::vector<rs2::device>& devices, const std::ve
   const float sync_mode = arguments.size() == 2 ? sync_modes.at(arguments[1]) : 0;
   if (!set_sensor_option(sensors, RS2_OPTION_INTER_CAM_SYNC_MODE, sync_mode) && sync_mode != 0)
     throw std::runtime_error("the camera has no sync connector");
-  if (sync_mode == 0 && devices.size() > 1)
+  if (sync_mode == 0 && devices.device_count > 1)
     std::cerr << kProgramName << ": without `sync` in the rig file, each camera exposes at its own phase\n";
   const rs2::syncer syncer;
   start_streams(sensors, syncer);

@@ -3,6 +3,7 @@
 // CLOCK_MONOTONIC.
 //
 // The environment may set COLOR_FOCAL_LENGTH, TIMESTAMP_DOMAIN, and the SYNC_MODE without which there are no frames.
+// BUSY_CAMERA_COUNT cameras that other processes hold precede this one.
 #include <chrono>
 #include <cstdlib>
 #include <librealsense2/hpp/rs_internal.hpp>
@@ -86,5 +87,10 @@ int main(int argc, char** argv) {
   streams[0].profile.register_extrinsics_to(streams[1].profile, {{1, 0, 0, 0, 1, 0, 0, 0, 1}, {0, 0, 0}});
   device.create_matcher(RS2_MATCHER_DEFAULT);
   std::thread(produce_frames, streams).detach();
-  viewcast::drivers::run_realsense_driver({device}, {argv + 1, argv + argc});
+  const auto busy_count = static_cast<uint32_t>(read_setting("BUSY_CAMERA_COUNT", 0));
+  const auto open_device = [&](uint32_t index) -> rs2::device {
+    if (index < busy_count) throw rs2::error("failed to set power state");
+    return device;
+  };
+  viewcast::drivers::run_realsense_driver({busy_count + 1, open_device}, {argv + 1, argv + argc});
 }

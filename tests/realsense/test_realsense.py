@@ -56,6 +56,10 @@ class RealSenseTest(unittest.TestCase):
     def test_a_missing_camera_is_reported_with_the_connected_ones(self) -> None:
         self.start_capture([], ["999"]).wait_for_log(r"device = 999, but .* serial numbers \[1234\]")
 
+    def test_cameras_that_other_drivers_hold_are_skipped(self) -> None:
+        self.start_capture(["BUSY_CAMERA_COUNT=2"], ["1234"]).wait_for_log("publishing depths")
+        self.start_capture(["BUSY_CAMERA_COUNT=1"], ["any"]).wait_for_log(r"\[1234\]; another camera is in use")
+
     def test_the_packaged_driver_runs_with_its_own_libraries(self) -> None:
         [package] = BUILD_DIRECTORY.glob("viewcast-realsense_*.deb")
         run_program("dpkg", "-x", package, self.studio.directory)

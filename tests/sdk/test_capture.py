@@ -2,6 +2,7 @@
 
 import json
 import os
+import shlex
 import shutil
 import signal
 import statistics
@@ -15,7 +16,8 @@ import capture_support
 from capture_support import Studio, check_rehearsal, decode_points, write_image_directory
 from support import EXECUTABLE, SOURCE_DIRECTORY, run_program
 
-from viewcast_tools.local_site import TIMEOUT_S
+from viewcast.tracks import TrackClient
+from viewcast_tools.local_site import TIMEOUT_S, wait_until
 
 WIDE_VOLUME = "volume_min_meters = [-20, -20, -20]\nvolume_max_meters = [20, 20, 20]"
 HEADER = {"width": 64, "height": 48, "color_width": 64, "color_height": 48, "fx": 60, "fy": 60, "cx": 32, "cy": 24}
@@ -36,6 +38,13 @@ def get_child_id(capture):
     return int(child_id)
 
 
+def has_exited(process_id):
+    try:
+        return ") Z " in Path(f"/proc/{process_id}/stat").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+
+
 class RehearsalTest(unittest.TestCase):
     def test_calibrated_cameras_publish_only_the_dancer_and_report_a_bump_after_a_reconnection(self):
         studio, capture = check_rehearsal(self, EXECUTABLE)
@@ -45,6 +54,60 @@ class RehearsalTest(unittest.TestCase):
         capture.wait_for_log(r"studio/0: warning: the camera has moved or its depths have drifted, .* by \d\d mm")
         self.assertNotRegex(capture.read_log(), "studio/[12]: warning: the camera")
         studio.receive_frames(capture, "studio/0", 1)
+
+
+class FaultIsolationTest(unittest.TestCase):
+    """Camera 0 works, and must continue whatever happens beside it."""
+
+    def setUp(self):
+        self.studio = self.enterContext(Studio())
+        self.studio.start_gateway()
+        self.directory = self.studio.directory
+        (self.directory / "wall.raw").write_bytes(format_frame())
+        pose = 'relative_to = "stage"\nposition = [0, 1, 2.5]\norientation = [0, 0, 0, 1]\n'
+        (self.directory / "cameras.toml").write_text("".join(f"[[cameras]]\nindex = {i}\n{pose}" for i in range(2)))
+
+    def check_fault(self, source, pattern, **options):
+        self.studio.write_rig(WRITER_SOURCE, source)
+        capture = self.studio.start_capture(**options)
+        capture.wait_for_log(pattern)
+        self.studio.receive_frames(capture, "studio/0", 15)
+        self.assertIsNone(capture.process.poll())
+        return capture
+
+    def test_a_camera_that_starts_at_another_size_than_its_room(self):
+        (self.directory / "rooms").mkdir()
+        room = format_frame(width=48, height=64, color_width=48, color_height=64)
+        (self.directory / "rooms/camera-1.rgbd").write_bytes(room)
+        self.check_fault(WRITER_SOURCE, "studio/1: cannot publish a frame.*learn the room again")
+
+    def test_a_malformed_first_frame_after_which_the_camera_returns(self):
+        writer = shlex.join([sys.executable, "-B", capture_support.__file__, "wall.raw"])
+        command = ["sh", "-c", f"test -e repaired && exec {writer}; echo starting"]
+        capture = self.check_fault(f"command = {json.dumps(command)}", "studio/1: frame 0 does not start with")
+        (self.directory / "repaired").touch()
+        self.studio.receive_frames(capture, "studio/1", 3)
+
+    def test_a_malformed_frame_on_standard_input(self):
+        with (self.directory / "wall.raw").open("rb") as file:
+            self.check_fault('pipe = "-"', "studio/1: the camera has stopped", stdin=file)
+
+    def test_a_damaged_image_is_skipped(self):
+        (self.directory / "take.raw").write_bytes(format_frame() * 4)
+        write_image_directory(self.directory / "take.raw", self.directory / "take")
+        (self.directory / "take/2.depth.png").write_bytes(b"")
+        capture = self.check_fault('directory = "take"\nloop = true', "skipping unreadable images.*2.depth.png")
+        self.studio.receive_frames(capture, "studio/1", 5)
+
+    def test_a_newer_publisher_of_the_dancers(self):
+        bundle = "bundles/clients/studio/track-dancers"
+        self.studio.write_rig(WRITER_SOURCE, settings=f'dancers_bundle = "{bundle}"')
+        capture = self.studio.start_capture()
+        capture.wait_for_log("track-dancers.*: connected")
+        credential = self.directory / bundle / "credential.pem"
+        with TrackClient([self.studio.address], credential, messages_per_second=16):
+            capture.wait_for_log("the track dancers has stopped")
+        self.studio.receive_frames(capture, "studio/0", 15)
 
 
 class SourceTest(unittest.TestCase):
@@ -77,6 +140,45 @@ class SourceTest(unittest.TestCase):
         os.kill(get_child_id(capture), signal.SIGSTOP)
         capture.wait_for_log("(?s)its driver wrote nothing for 3 s.*the camera is connected")
         self.receive_points(capture)
+
+    def test_a_driver_behind_a_script_is_stopped_with_it_and_with_the_command(self):
+        script = "sleep 600 >/dev/null & echo $! >>driver_ids; wait"
+        capture = self.start_capture(f"command = {json.dumps(['sh', '-c', script])}")
+        path = self.studio.directory / "driver_ids"
+
+        def wait_for_driver(index):
+            wait_until(lambda: path.exists() and path.read_text().count("\n") > index, capture.read_log)
+            return int(path.read_text().split()[index])
+
+        first_id = wait_for_driver(0)
+        os.kill(get_child_id(capture), signal.SIGKILL)
+        second_id = wait_for_driver(1)
+        wait_until(lambda: has_exited(first_id), capture.read_log)
+        capture.process.terminate()
+        self.assertEqual(capture.process.wait(TIMEOUT_S), -signal.SIGTERM)
+        wait_until(lambda: has_exited(second_id), capture.read_log)
+
+    def test_a_driver_that_dies_within_its_first_frame_is_started_again(self):
+        script = "head -c 1000 wall.raw; echo >>starts"
+        capture = self.start_capture(f"command = {json.dumps(['sh', '-c', script])}")
+        path = self.studio.directory / "starts"
+        wait_until(lambda: path.exists() and len(path.read_text()) >= 3, capture.read_log)
+
+    def test_one_volume_key_keeps_the_default_of_the_other(self):
+        self.studio.write_rig(WRITER_SOURCE, settings="volume_max_meters = [0, 5, 3]")
+        positions, _ = self.receive_points(self.studio.start_capture())
+        self.assertAlmostEqual(max(x for x, _, _ in positions), 0, delta=0.05)
+
+    def test_learning_a_room_reports_a_person_who_moves_on_the_spot(self):
+        person = (1000).to_bytes(2, "little") * (64 * 24) + DEPTHS[: 2 * 64 * 24]
+        for name, moving_count in (("empty", 0), ("occupied", 4)):
+            path = self.studio.directory / f"{name}.raw"
+            path.write_bytes(format_frame() * 8 + format_frame().replace(DEPTHS, person) * moving_count)
+            write_image_directory(path, self.studio.directory / name)
+            self.studio.write_rig(f'directory = "{name}"')
+            result = run_program(EXECUTABLE, "capture", "rig.toml", "--learn-room", cwd=self.studio.directory)
+            self.assertEqual("moves in 4 of the 12 images" in result.stderr, moving_count > 0, result.stderr)
+            self.assertEqual("warning" in result.stderr, moving_count > 0, result.stderr)
 
     def test_an_empty_room_is_published_without_points_and_another_resolution_only_pauses_it(self):
         self.studio.write_rig(WRITER_SOURCE)
@@ -170,7 +272,8 @@ class SourceTest(unittest.TestCase):
             (['pipe = "wall.raw"'], "", b"", "or a FIFO"),
             (['sensor = "openni2"'], "", b"", "needs max_capture_delay_ms"),
             (['command = ["./absent"]'], WIDE_VOLUME, b"", "cannot execute ./absent"),
-            ([pipe], "volume_max_meters = [1, 1, 1]", b"", "volume_min_meters"),
+            ([pipe], "volume_max_meters = [1, -1, 1]", b"", "more than 0, the value in volume_min_meters"),
+            ([pipe], "volume_min_meters = [4, 0, 0]", b"", "less than 3, the value in volume_max_meters"),
             ([pipe], 'dancers_bundle = "bundles/clients/studio/camera-1"', b"", "not of camera studio/1"),
             ([pipe], WIDE_VOLUME, format_frame(), "neither capture_time_us nor arrival_time_us"),
             ([pipe], WIDE_VOLUME, format_frame(capture_time_us=time.time_ns() // 1000), "CLOCK_MONOTONIC"),

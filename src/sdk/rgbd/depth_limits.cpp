@@ -59,22 +59,33 @@ void clip_to_volume(const Eigen::AlignedBox3f& volume, const Eigen::Vector3f& or
             .possible = std::min(limits.possible, farthest)};
 }
 
-struct ReadingRange {
-  uint16_t nearest = UINT16_MAX;
-  uint16_t farthest = 0;  // 0 without a reading.
-};
+// The nearest reading that may be of the same surface as `reading`. The margin exceeds any sensor's noise.
+float get_surface_limit(uint16_t reading, float unit_meters) {
+  constexpr Margin kSurfaceMargin{.depth_share = 0.1F, .depth_meters = 0.1F, .floor_height_meters = 0};
+  return kSurfaceMargin.subtract_from(static_cast<float>(reading) * unit_meters) / unit_meters;
+}
 
-// A missing reading counts as the farthest one, UINT16_MAX.
-std::vector<uint16_t> compute_medians(const std::deque<std::vector<uint16_t>>& images) {
+// Returns the median of the readings of the farthest surface that a sixth of `sorted_readings` show. A person who
+// covers the pixel in the other images is in front of that surface, and so does not count. UINT16_MAX is no reading.
+// Returns 0 if there are too few readings.
+uint16_t find_far_median(std::span<const uint16_t> sorted_readings, float unit_meters) {
+  const std::ptrdiff_t min_count = std::max<std::ptrdiff_t>(2, std::ssize(sorted_readings) / 6);
+  const auto end = std::ranges::lower_bound(sorted_readings, UINT16_MAX);
+  if (end - sorted_readings.begin() < min_count) return 0;
+  const auto begin = std::lower_bound(sorted_readings.begin(), end, get_surface_limit(*(end - min_count), unit_meters));
+  return *(begin + ((end - begin) / 2));
+}
+
+// Each pixel's median, or that of its farthest surface if it is farther. A missing reading counts as UINT16_MAX.
+std::vector<uint16_t> compute_medians(const std::deque<std::vector<uint16_t>>& images, float unit_meters) {
   std::vector<uint16_t> medians(images.front().size());
   std::vector<uint16_t> readings(images.size());
-  const auto median = readings.begin() + std::ssize(readings) / 2;
   for (size_t pixel = 0; pixel < medians.size(); ++pixel) {
     std::ranges::transform(images, readings.begin(), [&](const std::vector<uint16_t>& image) -> uint16_t {
       return image[pixel] != 0 ? image[pixel] : UINT16_MAX;
     });
-    std::ranges::nth_element(readings, median);
-    medians[pixel] = *median;
+    std::ranges::sort(readings);
+    medians[pixel] = std::max(readings[readings.size() / 2], find_far_median(readings, unit_meters));
   }
   return medians;
 }
@@ -111,21 +122,36 @@ Eigen::ArrayXX<bool> find_occupied_blocks(std::span<const uint16_t> image, std::
 }
 
 // Somebody may walk through the room while it is learned. Near that person, no reading below the median counts.
+// The feet of somebody who stays are too near the floor to be left out of the median. So a reading that is just in
+// front of those of the images without a person does not count either.
 std::vector<ReadingRange> find_reading_ranges(const std::deque<std::vector<uint16_t>>& images,
                                               const DepthFormat& format) {
   std::vector<ReadingRange> ranges(format.width * format.height);
   if (images.empty()) return ranges;
-  const std::vector<uint16_t> medians = compute_medians(images);
-  for (const std::vector<uint16_t>& image : images) {
-    const Eigen::ArrayXX<bool> is_occupied = find_occupied_blocks(image, medians, format);
-    for (size_t y = 0, pixel = 0; y < format.height; ++y) {
-      for (size_t x = 0; x < format.width; ++x, ++pixel) {
-        const uint16_t depth = image[pixel];
-        if (depth == 0 || (depth < medians[pixel] && is_occupied(x / kBlockSize, y / kBlockSize))) continue;
-        ranges[pixel] = {std::min(ranges[pixel].nearest, depth), std::max(ranges[pixel].farthest, depth)};
+  const std::vector<uint16_t> medians = compute_medians(images, format.unit_meters);
+  std::vector<Eigen::ArrayXX<bool>> occupied_blocks;
+  occupied_blocks.reserve(images.size());
+  for (const std::vector<uint16_t>& image : images)
+    occupied_blocks.push_back(find_occupied_blocks(image, medians, format));
+  const auto add_readings = [&](bool is_occupied, const auto& is_room_reading) {
+    for (size_t index = 0; index < images.size(); ++index) {
+      for (size_t y = 0, pixel = 0; y < format.height; ++y) {
+        for (size_t x = 0; x < format.width; ++x, ++pixel) {
+          const uint16_t depth = images[index][pixel];
+          if (depth != 0 && occupied_blocks[index](x / kBlockSize, y / kBlockSize) == is_occupied &&
+              is_room_reading(pixel, depth))
+            ranges[pixel] = {std::min(ranges[pixel].nearest, depth), std::max(ranges[pixel].farthest, depth)};
+        }
       }
     }
-  }
+  };
+  add_readings(false, [](size_t, uint16_t) { return true; });
+  const std::vector<ReadingRange> unoccupied_ranges = ranges;
+  add_readings(true, [&](size_t pixel, uint16_t depth) {
+    const uint16_t nearest = unoccupied_ranges[pixel].nearest;
+    return depth >= medians[pixel] && (nearest == UINT16_MAX || depth >= nearest ||
+                                       static_cast<float>(depth) < get_surface_limit(nearest, format.unit_meters));
+  });
   return ranges;
 }
 
@@ -152,12 +178,13 @@ void Background::check_format(const DepthFormat& format) const {
 void Background::add_image(const DepthFormat& format, std::span<const uint16_t> depths) {
   check_format(format);
   format_ = format;
+  ranges_.clear();
   images_.emplace_back(depths.begin(), depths.end());
   if (images_.size() > kMaxImageCount) images_.pop_front();
 }
 
 DepthLimits Background::compute_limits(const DepthFormat& format, const Calibration& calibration,
-                                       const std::optional<Eigen::AlignedBox3f>& volume) const {
+                                       const std::optional<Eigen::AlignedBox3f>& volume) {
   check_format(format);
   const auto to_meters = [&](int depth) { return static_cast<float>(depth) * format.unit_meters; };
   const auto to_units = [&](float meters) {
@@ -168,7 +195,8 @@ DepthLimits Background::compute_limits(const DepthFormat& format, const Calibrat
   RayTable rays({.width = static_cast<uint16_t>(format.width),
                  .height = static_cast<uint16_t>(format.height),
                  .calibration = calibration});
-  const std::vector<ReadingRange> ranges = find_reading_ranges(images_, format);
+  if (ranges_.size() != format.width * format.height) ranges_ = find_reading_ranges(images_, format);
+  const std::span<const ReadingRange> ranges(ranges_);
   DepthLimits result;
   for (size_t y = 0, pixel = 0; y < format.height; ++y) {
     rays.select_row(y);

@@ -19,6 +19,11 @@ struct DepthLimits {
   std::vector<uint16_t> possible;
 };
 
+struct ReadingRange {
+  uint16_t nearest = UINT16_MAX;
+  uint16_t farthest = 0;  // 0 without a reading.
+};
+
 // The latest images of the empty room.
 class Background {
  public:
@@ -29,13 +34,14 @@ class Background {
 
   // The bottom of `volume` is the floor. Throws as add_image does.
   [[nodiscard]] DepthLimits compute_limits(const DepthFormat& format, const Calibration& calibration,
-                                           const std::optional<Eigen::AlignedBox3f>& volume) const;
+                                           const std::optional<Eigen::AlignedBox3f>& volume);
 
  private:
   void check_format(const DepthFormat& format) const;
 
   DepthFormat format_;
   std::deque<std::vector<uint16_t>> images_;
+  std::vector<ReadingRange> ranges_;  // Of images_, and independent of the calibration. Empty until they are needed.
 };
 
 }  // namespace viewcast::rgbd

@@ -2,6 +2,7 @@
 
 #include "core/base/error.h"
 #include "tools/capture/live_source.h"
+#include "tools/capture/playback_cursor.h"
 
 namespace viewcast::capture {
 namespace {
@@ -37,36 +38,76 @@ CameraPipeline::CameraPipeline(const RigCamera& camera, const CameraSetup& setup
   if (setup.reference) bump_detector_.emplace(*setup.reference);
 }
 
-void CameraPipeline::read_frames(const std::stop_token& stop_token) {
+ImageSeries CameraPipeline::get_image_series() const {
+  if (!directory_) return {};
+  return {directory_->get_frame_numbers(), std::get<DirectorySource>(camera_.source).frames_per_second};
+}
+
+void CameraPipeline::read_frames(const Playlist& playlist, const std::stop_token& stop_token) {
   if (directory_) {
-    play_directory(std::get<DirectorySource>(camera_.source), stop_token);
+    play_directory(std::get<DirectorySource>(camera_.source), playlist, stop_token);
   } else {
-    LiveSource source(camera_, stop_token);
-    while (std::optional<DepthFrame> frame = source.read_frame()) {
-      if (publisher_.select_exposure(frame->capture_time_us)) submit_frame(std::move(*frame));
-    }
+    read_live_source(stop_token);
   }
   const std::scoped_lock lock(mutex_);
   has_source_ended_ = true;
   has_news_.notify_one();
 }
 
+void CameraPipeline::read_live_source(const std::stop_token& stop_token) {
+  LiveSource source(camera_, stop_token);
+  while (true) {
+    try {
+      std::optional<DepthFrame> frame = source.read_frame();
+      if (!frame) return;
+      if (publisher_.select_exposure(frame->capture_time_us)) submit_frame(std::move(*frame));
+    } catch (const InputError& error) {
+      const std::scoped_lock lock(mutex_);
+      frame_error_ = error.what();
+      if (!source.is_standard_input()) continue;
+      input_error_ = frame_error_;
+      write_log_line("{}: the camera has stopped: {}", camera_.name, input_error_);
+      return;
+    }
+  }
+}
+
 // The time of a tick selects the image, so the cameras of a take stay in step even if one of them misses ticks.
-void CameraPipeline::play_directory(const DirectorySource& source, const std::stop_token& stop_token) {
+void CameraPipeline::play_directory(const DirectorySource& source, const Playlist& playlist,
+                                    const std::stop_token& stop_token) {
+  if (const size_t count = playlist.size() - directory_->get_frame_count(); count > 0) {
+    write_log_line("{}: warning: the directory lacks {} of the take's {} images, and publishes nothing at their times",
+                   camera_.name, count, playlist.size());
+  }
   while (!publisher_.get_status().has_grid && !stop_token.stop_requested()) std::this_thread::sleep_for(20ms);
+  PlaybackCursor cursor(source, playlist.size());
   while (!stop_token.stop_requested()) {
     const int64_t tick_us = publisher_.take_tick_us();
     int64_t start_us = 0;
     if (playback_start_us_.compare_exchange_strong(start_us, tick_us)) start_us = tick_us;
-    const double rate = source.frames_per_second.value_or(publisher_.get_status().frames_per_second);
-    const auto index =
-        static_cast<size_t>(std::max(0.0, (static_cast<double>(tick_us - start_us) * 1e-6 * rate) + 0.25));
-    if (index >= directory_->get_frame_count() && !source.is_looped) return;
-    DepthFrame frame = directory_->load_frame(index % directory_->get_frame_count());
-    frame.capture_time_us = tick_us;
+    const PlaybackStep step =
+        cursor.advance_to_tick(Duration(tick_us - start_us), publisher_.get_status().frames_per_second);
+    {
+      const std::scoped_lock lock(mutex_);
+      dropped_frame_count_ += step.dropped_count;
+    }
+    if (!step.position) return;
+    if (const std::optional<size_t> image_index = playlist[*step.position]) play_image(*image_index, tick_us);
     publisher_.wait_until(tick_us);
-    submit_frame(std::move(frame));
   }
+}
+
+void CameraPipeline::play_image(size_t image_index, int64_t tick_us) try {
+  DepthFrame frame = directory_->load_frame(image_index);
+  has_image_failed_ = false;
+  frame.capture_time_us = tick_us;
+  publisher_.wait_until(tick_us);
+  submit_frame(std::move(frame));
+} catch (const InputError& error) {
+  if (!std::exchange(has_image_failed_, true))
+    write_log_line("{}: warning: skipping unreadable images: {}", camera_.name, error.what());
+  const std::scoped_lock lock(mutex_);
+  input_error_ = error.what();
 }
 
 void CameraPipeline::submit_frame(DepthFrame frame) {
@@ -78,7 +119,13 @@ void CameraPipeline::submit_frame(DepthFrame frame) {
 }
 
 void CameraPipeline::publish_frames(const std::stop_token& stop_token) {
-  for (std::string reported_error;;) {
+  bool has_failed = false;
+  const auto reject_frame = [&](const std::string& cause) {
+    const std::scoped_lock lock(mutex_);
+    frame_error_ = fmt::format("{}: cannot publish a frame: {}", camera_.name, cause);
+    if (!std::exchange(has_failed, true)) write_log_line("{}", frame_error_);
+  };
+  while (true) {
     std::unique_lock lock(mutex_);
     has_news_.wait(lock, stop_token, [this] { return pending_frame_ || has_source_ended_; });
     const std::shared_ptr<const DepthFrame> frame = std::exchange(pending_frame_, nullptr);
@@ -86,14 +133,12 @@ void CameraPipeline::publish_frames(const std::stop_token& stop_token) {
     if (!frame) return;
     try {
       publish_frame(*frame);
-      reported_error.clear();
+      has_failed = false;
     } catch (const std::invalid_argument& error) {
-      // A camera may reconnect at another resolution than that of its room. That must not stop the other cameras.
-      const std::string text =
-          fmt::format("{}: cannot publish a frame: {}; if the camera's mode has changed, learn the room again",
-                      camera_.name, error.what());
-      if (get_base_layer().payload.empty()) throw InputError(text);
-      if (std::exchange(reported_error, text) != text) write_log_line("{}", text);
+      reject_frame(fmt::format("{}; if the camera's mode has changed, learn the room again", error.what()));
+    } catch (const Error& error) {
+      if (error.get_result() == VIEWCAST_ERROR_REPLACED) throw;
+      reject_frame(error.what());
     }
   }
 }
@@ -123,13 +168,27 @@ void CameraPipeline::publish_frame(const DepthFrame& frame) {
   base_layer_ = {{payload, payload + list[0].payload_size}, frame.capture_time_us, frame.capture_time_error_us};
 }
 
+bool CameraPipeline::is_usable() const {
+  const std::scoped_lock lock(mutex_);
+  return !has_source_ended_ && (frame_error_.empty() || !base_layer_.payload.empty());
+}
+
+std::string CameraPipeline::get_error() const {
+  const std::scoped_lock lock(mutex_);
+  return input_error_.empty() && base_layer_.payload.empty() ? frame_error_ : input_error_;
+}
+
+void CameraPipeline::report_dropped_frames() {
+  const std::scoped_lock lock(mutex_);
+  if (dropped_frame_count_ == 0) return;
+  write_log_line("{}: warning: dropped {} frames, because {} was slower than the camera", camera_.name,
+                 std::exchange(dropped_frame_count_, 0), directory_ ? "decoding or encoding" : "encoding");
+}
+
 void CameraPipeline::check_camera() {
   connection_log_.record_state(publisher_);
+  if (++check_count_ % kDropReportInterval == 0) report_dropped_frames();
   std::unique_lock lock(mutex_);
-  if (++check_count_ % kDropReportInterval == 0 && dropped_frame_count_ > 0) {
-    write_log_line("{}: warning: dropped {} frames, because encoding was slower than the camera", camera_.name,
-                   std::exchange(dropped_frame_count_, 0));
-  }
   const std::shared_ptr<const DepthFrame> frame = std::exchange(unchecked_frame_, nullptr);
   lock.unlock();
   if (!frame) return;

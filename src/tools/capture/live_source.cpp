@@ -14,6 +14,7 @@ namespace {
 
 constexpr int kPollTimeoutMs = 100;
 constexpr Duration kMaxFrameAge = 20s;
+constexpr float kSensorToleranceRadians = 0.001F;  // 3 mm at a depth of 3 m.
 constexpr int kPipeSize = 1 << 20;  // The most that Linux grants by default. It saves 15 of 16 context switches.
 
 }  // namespace
@@ -53,14 +54,20 @@ std::optional<DepthFrame> LiveSource::read_frame() {
                                      camera_.name, frame->capture_time_us, previous_time_us_));
       }
       previous_time_us_ = frame->capture_time_us;
+      if (!sensor_ || !sensor_->is_similar_to(frame->sensor, kSensorToleranceRadians)) sensor_ = frame->sensor;
+      frame->sensor = *sensor_;
       timeout_ = kStallTimeout;
       if (!std::exchange(reported_cause_, "").empty()) write_log_line("{}: the camera is connected", camera_.name);
       return frame;
     } catch (const Interruption& interruption) {
       disconnect_source(interruption.what());
-    } catch (const InputError& error) {
-      if (previous_time_us_ == 0 || is_standard_input()) throw;
+    } catch (const TruncatedFrameError& error) {
+      if (is_standard_input()) throw;
       disconnect_source(error.what());
+    } catch (const InputError& error) {
+      if (is_standard_input()) throw;
+      disconnect_source(error.what());
+      if (previous_time_us_ == 0) throw;
     }
   }
   return std::nullopt;
@@ -72,6 +79,7 @@ bool LiveSource::is_standard_input() const {
 }
 
 void LiveSource::connect_source() {
+  if (!reported_cause_.empty()) std::this_thread::sleep_for(kRestartDelay);
   if (const auto* command = std::get_if<CommandSource>(&camera_.source)) {
     descriptor_ = process_.emplace(*command).get_output_descriptor();
   } else if (is_standard_input()) {
@@ -94,7 +102,6 @@ void LiveSource::disconnect_source(const std::string& cause) {
   if (stop_token_.stop_requested()) return;
   if (std::exchange(reported_cause_, cause) != cause)
     write_log_line("{}: the camera is disconnected, and will be reconnected: {}", camera_.name, cause);
-  std::this_thread::sleep_for(kRestartDelay);
 }
 
 size_t LiveSource::read_bytes(std::span<char> buffer) {

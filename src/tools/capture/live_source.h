@@ -1,8 +1,10 @@
 // Reads a camera's raw pipe, and reconnects it.
 //
 // A command is started again when it exits or stalls, as a driver does when its camera is unplugged. A FIFO is opened
-// again when its writer closes it. A malformed frame is an InputError if it is the camera's first, because the setup is
-// then wrong. Later it only causes a reconnection, so that it does not stop the machine's other cameras.
+// again when its writer closes it. It is also reconnected after a malformed frame.
+//
+// Some SDKs state slightly different intrinsics for each frame. Every change of the sensor model costs the encoder and
+// the viewers new tables, so a frame keeps the previous model unless it differs visibly.
 #pragma once
 
 #include <stop_token>
@@ -26,8 +28,11 @@ class LiveSource {
       : camera_(camera), stop_token_(std::move(stop_token)) {}
 
   // The frame has a capture time after that of the previous one. Empty after a stop request, or at the end of standard
-  // input.
+  // input. Throws InputError for a malformed frame before the first valid one, because the setup is then probably
+  // wrong; the next call reconnects. Also throws for a malformed frame on standard input, which cannot continue.
   std::optional<DepthFrame> read_frame();
+
+  [[nodiscard]] bool is_standard_input() const;
 
  private:
   // Thrown through FrameReader.
@@ -38,7 +43,6 @@ class LiveSource {
   void connect_source();
   void disconnect_source(const std::string& cause);
   size_t read_bytes(std::span<char> buffer);
-  [[nodiscard]] bool is_standard_input() const;
 
   const RigCamera& camera_;
   std::stop_token stop_token_;
@@ -47,8 +51,9 @@ class LiveSource {
   int descriptor_ = -1;
   std::optional<FrameReader> reader_;  // Empty while disconnected.
   Duration timeout_{};
-  int64_t previous_time_us_ = 0;  // 0 before the first frame.
-  std::string reported_cause_;    // Empty while frames arrive.
+  std::optional<SensorModel> sensor_;  // Of the previous frame.
+  int64_t previous_time_us_ = 0;       // 0 before the first frame.
+  std::string reported_cause_;         // Empty while frames arrive.
 };
 
 }  // namespace viewcast::capture

@@ -13,7 +13,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr viewcast_rgbd_extractor_options kDefaultVolume{{-3, 0, -3}, {3, 3.5F, 3}};
 constexpr viewcast_pose kUncalibratedPose{.orientation = {0, 0, 0, 1}, .position = {0, 1, 2.5F}};
 constexpr int kDancerMessagesPerSecond = 8;
 constexpr Duration kMaxDancerFrameSpread = 200ms;
@@ -111,17 +110,33 @@ void capture_rig(const RigFile& rig) {
   if (rig.dancers_connection)
     dancer_publisher.emplace(*rig.dancers_connection, rig.volume.value_or(kDefaultVolume).volume_min_meters[1]);
 
+  std::vector<ImageSeries> series;
+  for (const CameraPipeline& pipeline : pipelines) series.push_back(pipeline.get_image_series());
+  const std::vector<Playlist> playlists = build_playlists(series);
+
   TaskGroup tasks;
-  for (CameraPipeline& pipeline : pipelines) {
-    tasks.start_task([&pipeline](const std::stop_token& stop_token) { pipeline.read_frames(stop_token); });
-    tasks.start_task([&pipeline](const std::stop_token& stop_token) { pipeline.publish_frames(stop_token); });
+  for (size_t index = 0; CameraPipeline & pipeline : pipelines) {
+    const Playlist& playlist = playlists[index++];
+    tasks.start_task([&](const std::stop_token& stop_token) { pipeline.read_frames(playlist, stop_token); });
+    tasks.start_task([&](const std::stop_token& stop_token) { pipeline.publish_frames(stop_token); });
   }
   for (uint64_t round = 0; !tasks.wait_for_tasks(Duration(1s) / kDancerMessagesPerSecond); ++round) {
-    if (dancer_publisher) dancer_publisher->publish_dancers(pipelines);
+    if (std::ranges::none_of(pipelines, &CameraPipeline::is_usable)) break;
+    try {
+      if (dancer_publisher) dancer_publisher->publish_dancers(pipelines);
+    } catch (const Error& error) {
+      write_log_line("the track dancers has stopped, and the cameras continue: {}", error.what());
+      dancer_publisher.reset();
+    }
     if (round % kDancerMessagesPerSecond != 0) continue;
     for (CameraPipeline& pipeline : pipelines) pipeline.check_camera();
   }
+  tasks.stop_tasks();
+  for (CameraPipeline& pipeline : pipelines) pipeline.report_dropped_frames();
   std::this_thread::sleep_for(kLastFrameSendTime);
+  for (const CameraPipeline& pipeline : pipelines) {
+    if (const std::string error = pipeline.get_error(); !error.empty()) throw InputError(error);
+  }
 }
 
 }  // namespace viewcast::capture

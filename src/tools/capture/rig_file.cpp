@@ -15,7 +15,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMaxFileSize = size_t{4} << 20;
-constexpr size_t kMaxCameraCount = 64;
 constexpr size_t kMaxArgumentCount = 256;
 constexpr double kMaxCaptureDelayMs = 5000;
 
@@ -147,16 +146,25 @@ void check_against_earlier_cameras(const TomlField& table, const RigCamera& came
 }
 
 std::optional<viewcast_rgbd_extractor_options> read_volume(const TomlField& document) {
-  if (!document.find_field("volume_min_meters") && !document.find_field("volume_max_meters")) return std::nullopt;
+  const std::optional<TomlField> minimum = document.find_field("volume_min_meters");
+  const std::optional<TomlField> maximum = document.find_field("volume_max_meters");
+  if (!minimum && !maximum) return std::nullopt;
   constexpr double kMaxCoordinate = 1000;
-  const std::vector<TomlField> minimum = document.get_field("volume_min_meters").read_array(3, 3);
-  const std::vector<TomlField> maximum = document.get_field("volume_max_meters").read_array(3, 3);
-  viewcast_rgbd_extractor_options volume{};
+  viewcast_rgbd_extractor_options volume = kDefaultVolume;
   for (size_t axis = 0; axis < 3; ++axis) {
-    volume.volume_min_meters[axis] = static_cast<float>(minimum[axis].read_number(-kMaxCoordinate, kMaxCoordinate));
-    volume.volume_max_meters[axis] = static_cast<float>(maximum[axis].read_number(-kMaxCoordinate, kMaxCoordinate));
-    if (volume.volume_max_meters[axis] <= volume.volume_min_meters[axis])
-      maximum[axis].reject_value("expected more than the value in volume_min_meters");
+    const auto read_coordinate = [&](const TomlField& corner) {
+      return static_cast<float>(corner.read_array(3, 3)[axis].read_number(-kMaxCoordinate, kMaxCoordinate));
+    };
+    float& low = volume.volume_min_meters[axis];
+    float& high = volume.volume_max_meters[axis];
+    if (minimum) low = read_coordinate(*minimum);
+    if (maximum) high = read_coordinate(*maximum);
+    if (low < high) continue;
+    if (maximum)
+      maximum->read_array(3, 3)[axis].reject_value(
+          fmt::format("expected more than {}, the value in volume_min_meters", low));
+    minimum->read_array(3, 3)[axis].reject_value(
+        fmt::format("expected less than {}, the value in volume_max_meters", high));
   }
   return volume;
 }

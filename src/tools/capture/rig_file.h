@@ -10,6 +10,9 @@
 
 namespace viewcast::capture {
 
+inline constexpr size_t kMaxCameraCount = 64;
+inline constexpr viewcast_rgbd_extractor_options kDefaultVolume{{-3, 0, -3}, {3, 3.5F, 3}};
+
 struct DirectorySource {
   DirectoryOptions options;
   std::optional<double> frames_per_second;  // Empty for one image on each tick.

@@ -5,38 +5,37 @@
 #include <ranges>
 
 #include "core/base/error.h"
+#include "platform/log/log.h"
+#include "tools/capture/frame_sampler.h"
 #include "tools/capture/live_source.h"
 #include "tools/capture/task_group.h"
 #include "tools/marker_calibration/camera_view.h"
+#include "viewcast/rgbd.hpp"
 
 namespace viewcast::capture {
 namespace {
 
-constexpr size_t kFrameCount = 30;
+constexpr size_t kFrameCount = FrameSampler::kFrameCount;
 constexpr size_t kSnapshotColorCount = 8;
 constexpr size_t kWarmUpFrameCount = 15;  // The sensor's automatic exposure settles meanwhile.
 constexpr Duration kTimeout = 30s;
+// Somebody who walks along a camera's axis covers the same pixels for several seconds, so a room's images span 8 s.
+constexpr Duration kRoomFrameInterval = 275ms;
 
 using Frames = std::vector<DepthFrame>;
-
-void append_frame(DepthFrame frame, size_t color_count, Frames& frames) {
-  if (!frames.empty() && frames[0].sensor != frame.sensor) frames.clear();
-  if (frames.size() >= color_count) frame.colors = std::vector<uint8_t>();
-  frames.push_back(std::move(frame));
-}
 
 // The frames are spread over the whole take, so that a moving person covers each pixel in few of them.
 Frames sample_directory(const DirectorySource& source, size_t color_count) {
   const ImageDirectory directory(source.options);
   const size_t count = std::min(kFrameCount, directory.get_frame_count());
-  Frames frames;
+  FrameSampler sampler(0s, color_count);
   for (size_t index = 0; index < count; ++index)
-    append_frame(directory.load_frame(index * directory.get_frame_count() / count), color_count, frames);
-  return frames;
+    sampler.add_frame(directory.load_frame(index * directory.get_frame_count() / count));
+  return sampler.take_frames();
 }
 
 // Every source stays open until all have enough frames, because a camera on a sync cable stops with its master.
-std::vector<Frames> record_frames(const RigFile& rig, size_t color_count) {
+std::vector<Frames> record_frames(const RigFile& rig, Duration min_interval, size_t color_count) {
   std::vector<Frames> recordings(rig.cameras.size());
   std::vector<std::atomic<bool>> is_complete(rig.cameras.size());
   const auto is_rig_complete = [&] {
@@ -50,12 +49,15 @@ std::vector<Frames> record_frames(const RigFile& rig, size_t color_count) {
       return;
     }
     LiveSource source(camera, stop_token);
+    FrameSampler sampler(min_interval, color_count);
     for (size_t count = 0; std::optional<DepthFrame> frame = source.read_frame(); ++count) {
-      if (count >= kWarmUpFrameCount && !is_complete[index])
-        append_frame(std::move(*frame), color_count, recordings[index]);
-      is_complete[index] = recordings[index].size() == kFrameCount;
-      if (is_rig_complete()) return;
+      if (count >= kWarmUpFrameCount) sampler.add_frame(std::move(*frame));
+      is_complete[index] = sampler.is_complete();
+      if (is_rig_complete()) break;
     }
+    // Standard input may end before the sample is complete.
+    if (!stop_token.stop_requested()) is_complete[index] = sampler.is_full();
+    recordings[index] = sampler.take_frames();
   };
   TaskGroup tasks;
   for (size_t index = 0; index < rig.cameras.size(); ++index)
@@ -64,26 +66,44 @@ std::vector<Frames> record_frames(const RigFile& rig, size_t color_count) {
   tasks.stop_tasks();
   for (size_t index = 0; index < rig.cameras.size(); ++index) {
     if (is_complete[index]) continue;
-    throw InputError(fmt::format("{}: the camera did not deliver {} frames within {} s, so nothing was stored",
-                                 rig.cameras[index].name, kWarmUpFrameCount + kFrameCount, kTimeout / 1s));
+    throw InputError(fmt::format(
+        "{}: the camera did not deliver enough frames with one image size and lens within {} s, so nothing was stored",
+        rig.cameras[index].name, kTimeout / 1s));
   }
   return recordings;
+}
+
+// Counts the images in which the room that is learned from all of them leaves a foreground.
+size_t count_occupied_images(const Frames& frames) {
+  rgbd::Extractor extractor;
+  for (const DepthFrame& frame : frames) extractor.learn_background(frame.make_depth_image());
+  const viewcast_rgbd_camera camera = frames[0].sensor.depth.make_camera({.orientation = {0, 0, 0, 1}});
+  return std::ranges::count_if(frames, [&](const DepthFrame& frame) {
+    const viewcast_rgbd_image foreground = extractor.extract_foreground(camera, frame.make_depth_image());
+    return std::ranges::max(std::span(static_cast<const uint16_t*>(foreground.depths), frame.depths.size())) != 0;
+  });
 }
 
 }  // namespace
 
 void learn_rooms(const RigFile& rig) {
-  const std::vector<Frames> recordings = record_frames(rig, 0);
+  const std::vector<Frames> recordings = record_frames(rig, kRoomFrameInterval, 0);
   for (size_t index = 0; index < rig.cameras.size(); ++index) {
     const std::filesystem::path path = rig.get_room_path(rig.cameras[index].index);
     store_frames(path, recordings[index]);
     fmt::print("{}: stored {} images of the room in {}\n", rig.cameras[index].name, recordings[index].size(),
                path.string());
+    if (const size_t count = count_occupied_images(recordings[index]); count > 0) {
+      write_log_line(
+          "{}: warning: somebody or something moves in {} of the {} images. Whoever stayed in one place is now part of "
+          "the room, and will be cut out; if so, learn the empty room, or delete {} and use only the capture volume",
+          rig.cameras[index].name, count, recordings[index].size(), path.string());
+    }
   }
 }
 
 void take_snapshots(const RigFile& rig) {
-  const std::vector<Frames> recordings = record_frames(rig, kSnapshotColorCount);
+  const std::vector<Frames> recordings = record_frames(rig, 0s, kSnapshotColorCount);
   for (size_t index = 0; index < rig.cameras.size(); ++index) {
     const DepthFrame snapshot = average_frames(recordings[index]);
     const std::filesystem::path path = rig.get_snapshot_path(rig.cameras[index].index);

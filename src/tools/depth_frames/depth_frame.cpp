@@ -59,6 +59,31 @@ viewcast_rgbd_camera Lens::make_camera(const viewcast_pose& pose) const {
   return camera;
 }
 
+bool SensorModel::is_similar_to(const SensorModel& other, float tolerance_radians) const {
+  const auto get_format = [](const SensorModel& sensor) {
+    return std::tie(sensor.depth.width, sensor.depth.height, sensor.color.width, sensor.color.height,
+                    sensor.depth_unit_meters);
+  };
+  if (get_format(*this) != get_format(other)) return false;
+  using Pixel = std::optional<Eigen::Vector2f>;
+  const auto are_near = [&](const Pixel& first, const Pixel& second, const Lens& lens) {
+    if (!first || !second) return !first && !second;
+    return (*first - *second).cwiseQuotient(lens.focal_length).norm() <= tolerance_radians;
+  };
+  // Compares the projections of nine points that are spread over the depth image, at a depth of 1 m.
+  for (const float x_share : {0.1F, 0.5F, 0.9F}) {
+    for (const float y_share : {0.1F, 0.5F, 0.9F}) {
+      const Eigen::Vector2f pixel(x_share * static_cast<float>(depth.width - 1),
+                                  y_share * static_cast<float>(depth.height - 1));
+      const Eigen::Vector3f point = (pixel - depth.principal_point).cwiseQuotient(depth.focal_length).homogeneous();
+      if (!are_near(depth.project_point(point), other.depth.project_point(point), depth) ||
+          !are_near(find_color_pixel(point), other.find_color_pixel(point), color))
+        return false;
+    }
+  }
+  return true;
+}
+
 std::array<uint8_t, 3> DepthFrame::sample_color(const Eigen::Vector2f& pixel) const {
   const int width = sensor.color.width;
   const int height = sensor.color.height;

@@ -36,6 +36,8 @@ struct SensorModel {
   Eigen::Vector3f depth_to_color_translation = Eigen::Vector3f::Zero();
 
   bool operator==(const SensorModel&) const = default;
+  // Whether both have the same image sizes and depth unit, and their rays differ by at most tolerance_radians.
+  [[nodiscard]] bool is_similar_to(const SensorModel& other, float tolerance_radians) const;
   // The colour pixel of a point in the depth camera's coordinates. Empty if it is outside the colour image.
   [[nodiscard]] std::optional<Eigen::Vector2f> find_color_pixel(const Eigen::Vector3f& point) const {
     return color.project_point(depth_to_color_rotation * point + depth_to_color_translation);

@@ -86,6 +86,7 @@ std::optional<std::string> FrameReader::read_header() {
   }
   if (buffer_.empty()) return std::nullopt;
   const size_t end = buffer_.find('\n');
+  if (buffer_[0] == '{' && end == std::string::npos && buffer_.size() < kMaxHeaderSize) reject_truncated_frame();
   if (buffer_[0] != '{' || end == std::string::npos) {
     throw InputError(fmt::format("{}: frame {} does not start with a line of JSON of at most {} bytes{}", name_,
                                  frame_count_, kMaxHeaderSize,
@@ -101,9 +102,13 @@ void FrameReader::read_pixels(std::span<char> destination) {
   buffer_.erase(0, offset);
   while (offset < destination.size()) {
     const size_t size = read_bytes_(destination.subspan(offset));
-    if (size == 0) throw InputError(fmt::format("{}: the input ends within frame {}", name_, frame_count_));
+    if (size == 0) reject_truncated_frame();
     offset += size;
   }
+}
+
+void FrameReader::reject_truncated_frame() const {
+  throw TruncatedFrameError(fmt::format("{}: the input ends within frame {}", name_, frame_count_));
 }
 
 std::string format_frame(const DepthFrame& frame) {

@@ -7,9 +7,16 @@
 #include <span>
 #include <string>
 
+#include "core/base/error.h"
 #include "tools/depth_frames/depth_frame.h"
 
 namespace viewcast::capture {
+
+// The input ends within a frame, as it does when its writer dies.
+class TruncatedFrameError : public InputError {
+ public:
+  using InputError::InputError;
+};
 
 class FrameReader {
  public:
@@ -20,12 +27,13 @@ class FrameReader {
 
   FrameReader(std::string name, ReadBytes read_bytes) : name_(std::move(name)), read_bytes_(std::move(read_bytes)) {}
 
-  // Empty at the end of the input. Throws InputError for a malformed or truncated frame.
+  // Empty at the end of the input. Throws InputError for a malformed frame, or TruncatedFrameError.
   std::optional<DepthFrame> read_frame();
 
  private:
   std::optional<std::string> read_header();
   void read_pixels(std::span<char> destination);
+  [[noreturn]] void reject_truncated_frame() const;
 
   std::string name_;
   ReadBytes read_bytes_;

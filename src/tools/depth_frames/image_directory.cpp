@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <map>
+#include <ranges>
 #include <regex>
 #include <sstream>
 
@@ -121,15 +122,6 @@ std::optional<fs::path> find_color_file(const NumberedFiles& color_files, double
   return nearest->second;
 }
 
-double compute_median_step(const NumberedFiles& files) {
-  if (files.size() < 2) return INFINITY;
-  std::vector<double> steps;
-  for (auto file = std::next(files.begin()); file != files.end(); ++file)
-    steps.push_back(file->first - std::prev(file)->first);
-  std::ranges::sort(steps);
-  return steps[steps.size() / 2];
-}
-
 // A text file holds a matrix of 3 by 3 or 4 by 4 numbers, as numpy.savetxt, MATLAB or a spreadsheet writes it.
 nlohmann::json load_intrinsics(const fs::path& path) {
   const std::string text = read_file(path, kMaxIntrinsicsFileSize);
@@ -169,15 +161,26 @@ std::vector<Sample> take_samples(Image<Sample> image, const Lens& lens, const fs
 
 }  // namespace
 
+double compute_median_step(const std::vector<double>& numbers) {
+  if (numbers.size() < 2) return INFINITY;
+  std::vector<double> steps(numbers.size() - 1);
+  for (size_t index = 0; index < steps.size(); ++index) steps[index] = numbers[index + 1] - numbers[index];
+  std::ranges::sort(steps);
+  return steps[steps.size() / 2];
+}
+
 ImageDirectory::ImageDirectory(const DirectoryOptions& options) {
   const Listing listing = list_directory(options.path);
   const NumberedFiles depth_files = number_files(listing.depth_paths);
   const NumberedFiles color_files = number_files(listing.color_paths);
-  const double step = compute_median_step(depth_files);
+  const auto depth_numbers = depth_files | std::views::keys;
+  const double step = compute_median_step({depth_numbers.begin(), depth_numbers.end()});
   for (const auto& [number, path] : depth_files) {
     const std::optional<fs::path> color_path =
         color_files.empty() ? fs::path() : find_color_file(color_files, number, step);
-    if (color_path) pairs_.push_back({path, *color_path});
+    if (!color_path) continue;
+    pairs_.push_back({path, *color_path});
+    frame_numbers_.push_back(number);
   }
   unpaired_count_ = depth_files.size() - pairs_.size();
   if (pairs_.empty()) {

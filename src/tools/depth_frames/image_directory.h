@@ -17,6 +17,9 @@ struct DirectoryOptions {
   std::optional<float> depth_unit_meters;  // Replaces that of the intrinsics file.
 };
 
+// The median difference between consecutive rising `numbers`. Infinite if there are fewer than two.
+double compute_median_step(const std::vector<double>& numbers);
+
 // Every function throws InputError, naming the file.
 class ImageDirectory {
  public:
@@ -26,6 +29,8 @@ class ImageDirectory {
 
   [[nodiscard]] size_t get_frame_count() const { return pairs_.size(); }
   [[nodiscard]] size_t get_unpaired_count() const { return unpaired_count_; }
+  // The number in the name of each frame's depth image. They rise.
+  [[nodiscard]] const std::vector<double>& get_frame_numbers() const { return frame_numbers_; }
   [[nodiscard]] DepthFrame load_frame(size_t index) const;
 
  private:
@@ -35,6 +40,7 @@ class ImageDirectory {
   };
 
   std::vector<ImagePair> pairs_;
+  std::vector<double> frame_numbers_;
   size_t unpaired_count_ = 0;  // Depth images without a colour image, which are omitted.
   SensorModel sensor_;
 };

@@ -120,6 +120,15 @@ TEST(ForegroundExtractorTest, APersonInAFewLearnedImagesDoesNotBecomeBackground)
   EXPECT_GT(measure_kept_share(extractor, {kLeg}), 0.96);
 }
 
+TEST(ForegroundExtractorTest, APersonInMostLearnedImagesDoesNotBecomeBackground) {
+  Extractor extractor = learn_room();
+  EXPECT_GT(measure_kept_share(extractor, {kLeg}), 0.96);
+  for (int count = 0; count < 26; ++count) extractor.learn_background(make_image(render_room({kLeg})));
+  EXPECT_GT(measure_kept_share(extractor, {kLeg}), 0.96);
+  for (int count = 0; count < 6; ++count) extractor.learn_background(make_image(render_room({kLeg})));
+  EXPECT_EQ(measure_kept_share(extractor, {kLeg}), 0);
+}
+
 TEST(ForegroundExtractorTest, APatchThatHasAReadingInAFewLearnedImagesIsBackground) {
   const auto render_patch = [](uint16_t depth) {
     Depths depths = render_room({});

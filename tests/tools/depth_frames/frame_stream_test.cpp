@@ -60,6 +60,12 @@ TEST(FrameStreamTest, ErrorsNameTheFrameAndTheCause) {
     EXPECT_THAT([&] { read_frames(entry.first); }, ThrowsMessage<InputError>(HasSubstr(entry.second)));
 }
 
+TEST(FrameStreamTest, AnEndAtAnyByteOfAFrameIsATruncation) {
+  const std::string frame = make_header() + "ddddrgbrgb";
+  for (size_t size = 1; size < frame.size(); ++size)
+    EXPECT_THROW(read_frames(frame.substr(0, size)), TruncatedFrameError);
+}
+
 TEST(FrameStreamTest, AStoredFrameKeepsItsSensorModel) {
   const std::string header = make_header(R"(, "distortion": [0.1, -0.2], "depth_scale": 5000, "color_width": 1)"
                                          R"(, "color_matrix": [[90, 0, 0.25], [0, 91, 0.5], [0, 0, 1]])"
