@@ -18,10 +18,10 @@ int64_t read_wall_clock_offset_us() {
   return (std::chrono::system_clock::now().time_since_epoch() - read_api_clock()) / Duration(1);
 }
 
-Recorder::Recorder(const RecordOptions& options, Duration track_backlog)
+Recorder::Recorder(const RecordOptions& options, TimePoint track_start_time)
     : options_(options),
       streams_(options, read_process_clock()),
-      tracks_(options, track_backlog),
+      tracks_(options, track_start_time),
       connection_log_(options.connection),
       flush_time_(read_process_clock() + kChunkInterval) {}
 

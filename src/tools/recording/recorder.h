@@ -12,9 +12,9 @@ int64_t read_wall_clock_offset_us();
 
 class Recorder {
  public:
-  // `options` must outlive it; options.file is ignored. The tracks start track_backlog before the present. Throws
-  // InputError.
-  explicit Recorder(const RecordOptions& options, Duration track_backlog = {});
+  // `options` must outlive it; options.file is ignored. The tracks start at track_start_time, on the client library's
+  // clock, or now if that is earlier. Throws InputError.
+  explicit Recorder(const RecordOptions& options, TimePoint track_start_time = kNever);
 
   // Sleeps for 10 ms first. The sessions' threads keep receiving while the disk or the log blocks this one.
   void poll_sources(RecordingSink& sink);

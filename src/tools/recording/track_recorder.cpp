@@ -10,12 +10,14 @@
 
 namespace viewcast::recording {
 
-TrackRecorder::TrackRecorder(const RecordOptions& options, Duration backlog)
+TrackRecorder::TrackRecorder(const RecordOptions& options, TimePoint start_time)
     : excluded_patterns_(options.excluded_tracks),
       completeness_(options.tracks, options.site_names, TimePoint(read_api_clock())) {
   if (options.tracks.empty()) return;
   client_.emplace(create_client<TrackClient>(options.connection, viewcast_track_client_options{}));
   own_site_ = Credential::load_file(options.connection.credential_path).get_identity().get_site_id();
+  const TimePoint now(read_api_clock());
+  const Duration backlog = now - std::min(start_time, now);
   if (set_backdated_subscriptions(*client_->get_handle(), detail::get_c_strings(options.tracks), backlog) !=
       VIEWCAST_OK)
     throw InputError(viewcast_get_last_error());

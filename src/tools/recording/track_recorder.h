@@ -10,9 +10,9 @@ namespace viewcast::recording {
 
 class TrackRecorder {
  public:
-  // Without options.tracks it connects to nothing. It also records the messages of the last `backlog`. Throws
-  // InputError.
-  TrackRecorder(const RecordOptions& options, Duration backlog);
+  // Without options.tracks it connects to nothing. It also fetches the messages since start_time, which is on the
+  // client library's clock. Throws InputError.
+  TrackRecorder(const RecordOptions& options, TimePoint start_time);
 
   // Adding `unix_offset_us` converts the library's clock to Unix time. `site_names` are those of the layout.
   void write_messages(RecordingSink& sink, int64_t unix_offset_us, std::span<const std::string> site_names);

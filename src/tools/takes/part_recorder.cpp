@@ -10,6 +10,8 @@ namespace viewcast::takes {
 namespace {
 
 constexpr Duration kStatusUpdateInterval = 100ms;
+// The times of the cue and of the messages are estimates.
+constexpr Duration kTrackStartMargin = 100ms;
 
 TimePoint read_library_clock() {
   return TimePoint(read_api_clock());
@@ -125,7 +127,7 @@ void PartRecorder::record_part(const std::stop_token& stop_token, const std::fil
                                const PartFileOptions& file_options) {
   // Neither time changes after the construction.
   const TimePoint track_start_time = std::max(report_.start_time, report_.join_time - kMaxTrackBacklog);
-  recording::Recorder recorder(options_, std::max(read_library_clock() - track_start_time, Duration()));
+  recording::Recorder recorder(options_, track_start_time - kTrackStartMargin);
   PartFiles files(directory, [&] { return make_report(recorder); }, file_options);
   // The name of a private take must not reach the public status.
   if (!file_options.is_private_take) unfinished_takes_.add_take(report_.take_name);
