@@ -16,7 +16,7 @@ take buttons need the same. Guests must be unable to, whatever their page does.
 `PageTracks` shares the native publisher's fragmenting, rate limiter and history, so reliable subscriptions and the air state work
 unchanged. The page opens its tracks at the standby too, which therefore publishes them in the turn in which it takes over. The
 viewer already knows which gateway is active, so the socket has no failure detector. A takeover loses the voice for its
-duration. A command is resent until a gateway confirms it; one that is confirmed just before a crash can be lost.
+duration. A command is resent until a gateway confirms it, which it does once its siblings have the command.
 
 A director is a viewer with one more entry in the certificate's limits. She thus counts as a guest everywhere else: outside the
 studio, without the dashboard, and with the same expiry and revocation.

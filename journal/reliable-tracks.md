@@ -18,6 +18,23 @@ outage and every overfilled queue lost messages for good, while the track stayed
 - **A new state, `lossy`.** Neither `bandwidth` nor `unreachable` is true of a track that has lost one message. Each packet
   names the newest private message, so that an off period of any length is no loss.
 
+## Ended epochs
+
+A subscriber used to infer the end of an epoch from 1 s of silence, and its existence from a packet. Independent testers
+lost messages in three ways with that. The catalog now lists each track's ended epochs, in order and with their last sequence numbers.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Where an epoch names its predecessors | In the descriptor, in a message of its own, or in the route | The route. It reaches the subscriber together with the new epoch's descriptor, without which no packet is delivered |
+| How a request finds a track without a publisher | The Forest's routes, the last parent, or the tracks' own path vector | A second `DataRouter`. A track that has never ended costs one byte |
+| Who knows the last sequence number | The publisher in a final message, or its gateways | The gateways, since a publisher may crash. So an end is revocable: a stalled publisher continues its epoch |
+| The start of a subscription | A backward walk over capture times, or the verified age | The age stays. It is converted to a sequence number once for each epoch, and expired messages have no capture time to walk over |
+| A message that is older than the stated complete time | Refuse it, shift its time, or deliver it | Deliver it. Refusing loses a stalled source's backlog, and shifting falsifies a recording's times. The report allows a deadline more than the last message's delay |
+
+A sibling's replica at first triggered an update of the tracks. That moved the phase of the updates, and two existing tests
+failed. One showed a real race: a standby's packet overtook the active gateway's admission, and was sent to no other site. In
+the other, `ATrackAboveAStaleEstimateLosesNothingAndLetsFramesReturn`, the track lost 58 messages. Why the phase matters there was not traced.
+
 ## Results
 
 `ReliableTrackTest` runs a route of two 60 ms hops in the simulator. No message is lost in a partition of 10 s, in a

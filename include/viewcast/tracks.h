@@ -56,6 +56,7 @@ typedef struct viewcast_track_info {
   /* These two describe a reliable subscription. The count is of the messages that are known to be published, and have
    * been polled neither as a message nor in a gap. Every message that was captured up to complete_time_us has been
    * polled. That time is on this library's clock, also advances while the track is silent, and is INT64_MIN at first.
+   * On a silent track it allows the next message to be published a deadline later after its capture than the last one.
    */
   uint64_t pending_message_count;
   int64_t complete_time_us;

@@ -112,12 +112,6 @@ PeerId DataPublishers::find_peer(const DataTrackId& track, uint32_t epoch) const
   return newest_peer;
 }
 
-bool DataPublishers::is_replaced(const DataTrackId& track, uint32_t epoch) const {
-  return std::ranges::any_of(publishers_, [&](const auto& entry) {
-    return entry.second.is_admitted && entry.second.track == track && entry.second.publication.epoch != epoch;
-  });
-}
-
 void DataPublishers::send_grant(TimePoint now, PeerId peer, DataGrant grant) {
   grant.deadline = context_.config.deadline;
   grant.receipt = publishers_.at(peer).receipt;

@@ -35,8 +35,6 @@ class DataPublishers {
   void record_sibling_packet(const DataPacket& packet);
   // The newest session of that epoch's publisher, or PeerId::kNone.
   [[nodiscard]] PeerId find_peer(const DataTrackId& track, uint32_t epoch) const;
-  // Whether the track's admitted publisher has another epoch.
-  [[nodiscard]] bool is_replaced(const DataTrackId& track, uint32_t epoch) const;
   // Empty if the track fits beside admitted_tracks.
   [[nodiscard]] std::string find_admission_error(const DataTrackDescriptor& descriptor,
                                                  std::span<const DataTrackDescriptor> admitted_tracks,

@@ -15,6 +15,13 @@ constexpr size_t kMaxLogCount = 4 * kMaxDataTrackCount;
 constexpr Duration kMinRequestInterval = 2ms;
 constexpr Duration kMaxRequestBurst = 500ms;
 
+static_assert(kMaxGatewaysPerSite <= 8 * sizeof(DataRepairRequest::visited_gateway_mask));
+
+// While routes converge, a request can travel in a cycle.
+bool may_forward(const DataRepairRequest& request) {
+  return request.return_path.size() <= kMaxDataHopCount + kMaxProxyHopCount;
+}
+
 }  // namespace
 
 void DataRepairService::cache_packet(const DataPacket& packet) {
@@ -51,54 +58,114 @@ bool DataRepairService::charge_request(TimePoint now, PeerId peer) {
 void DataRepairService::receive_request(TimePoint now, PeerId peer, ByteSpan bytes) {
   std::optional<DataRepairRequest> request = parse_repair_request(bytes);
   const bool is_viewer = context_.peers.at(peer).kind == PeerKind::kViewer;
+  const bool is_sibling = context_.peers.at(peer).kind == PeerKind::kSibling;
   if (!request || (is_viewer ? request->return_path.size() > kMaxProxyHopCount : request->return_path.empty())) {
     ++context_.rejections.malformed_message_count;
     return;
   }
   if (is_viewer && !context_.access->is_permitted(peer, request->track)) return;
-  // While routes converge, a request can travel in a cycle.
-  if (!context_.is_serving() || request->return_path.size() > kMaxDataHopCount + kMaxProxyHopCount ||
-      !charge_request(now, peer))
+  // A sibling has charged the request to its own peer.
+  if (!may_forward(*request) ||
+      (is_sibling ? request->track.site != context_.site : !context_.is_serving() || !charge_request(now, peer)))
     return;
   request->return_path.push_back(peer);
-  request->is_from_outside = !is_viewer || context_.access->is_outside(peer);
+  if (!is_sibling) request->is_from_outside = is_outside(peer);
   if (request->subscription_age) *request->subscription_age += context_.transport.get_path_status(peer).round_trip_time;
 
   if (std::optional<std::vector<DataRepair>> repairs = page_tracks_.answer_request(now, *request)) {
     for (DataRepair& repair : *repairs) return_repair(now, std::move(repair));
     return;
   }
-  static const DataLog kEmptyLog;
-  const auto entry = logs_.find({request->track, request->epoch});
-  const DataLog& log = entry != logs_.end() ? entry->second : kEmptyLog;
-  for (DataRepair& repair : log.answer_request(now, *request)) return_repair(now, std::move(repair));
+  for (DataRepair& repair : get_log(request->track, request->epoch).answer_request(now, *request))
+    return_repair(now, std::move(repair));
   if (request->is_answered()) return;
-  if (publishers_.is_replaced(request->track, request->epoch) || page_tracks_.is_publishing(request->track))
-    return answer_for_replaced_publisher(now, *request, log);
-  context_.transport.send_event(now, find_upstream_peer(*request), Topic::kDataRepairRequest, encode_message(*request),
+  const PeerId upstream_peer = find_upstream_peer(now, *request);
+  if (upstream_peer == PeerId::kNone && request->track.site == context_.site)
+    return answer_without_publisher(now, std::move(*request));
+  context_.transport.send_event(now, upstream_peer, Topic::kDataRepairRequest, encode_message(*request),
                                 /*is_redundant=*/false);
 }
 
-PeerId DataRepairService::find_upstream_peer(const DataRepairRequest& request) const {
-  if (request.track.site == context_.site) return publishers_.find_peer(request.track, request.epoch);
-  // The track of a publisher that has exited has no route, and its site's cache may still have the messages.
-  const auto selection = router_.get_selections().find(request.track);
-  const bool has_route = selection != router_.get_selections().end();
-  return neighbors_.get_link_peer(has_route ? selection->second.parent : request.track.site);
+bool DataRepairService::is_outside(PeerId peer) const {
+  const auto entry = context_.peers.find(peer);
+  if (entry == context_.peers.end() || entry->second.kind == PeerKind::kSibling) return false;
+  return entry->second.kind != PeerKind::kViewer || context_.access->is_outside(peer);
 }
 
-void DataRepairService::answer_for_replaced_publisher(TimePoint now, const DataRepairRequest& request,
-                                                      const DataLog& log) {
-  if (request.subscription_age) {
-    const uint64_t sequence = log.find_first_sequence_since(now - *request.subscription_age);
-    return_repair(now, make_gap_repair(request, 1, sequence, DataGapReason::kBeforeSubscription));
+const DataLog& DataRepairService::get_log(const DataTrackId& track, uint32_t epoch) const {
+  static const DataLog kEmptyLog;
+  const auto entry = logs_.find({track, epoch});
+  return entry != logs_.end() ? entry->second : kEmptyLog;
+}
+
+PeerId DataRepairService::find_upstream_peer(TimePoint now, const DataRepairRequest& request) const {
+  if (request.track.site == context_.site) {
+    const PeerId publisher = publishers_.find_peer(request.track, request.epoch);
+    const bool is_running =
+        is_client_alive(now, context_, publisher) && !epochs_.has_successor(request.track, request.epoch);
+    return is_running ? publisher : PeerId::kNone;
   }
+  for (const DataRouter* router : {&router_, &ended_router_}) {
+    const auto selection = router->get_selections().find(request.track);
+    if (selection != router->get_selections().end()) return neighbors_.get_link_peer(selection->second.parent);
+  }
+  return neighbors_.get_link_peer(request.track.site);
+}
+
+PeerId DataRepairService::find_next_sibling(TimePoint now, const DataRepairRequest& request) const {
+  for (const auto& [peer, entry] : context_.peers) {
+    if (entry.kind == PeerKind::kSibling && entry.identity.index < kMaxGatewaysPerSite &&
+        (request.visited_gateway_mask & (1U << entry.identity.index)) == 0 && is_client_alive(now, context_, peer))
+      return peer;
+  }
+  return PeerId::kNone;
+}
+
+void DataRepairService::answer_without_publisher(TimePoint now, DataRepairRequest request) {
+  const auto return_gap = [&](uint64_t first_sequence, uint64_t end_sequence, DataGapReason reason) {
+    DataRepair repair = make_gap_repair(request, first_sequence, end_sequence, reason);
+    DataGap& gap = repair.gap.value();
+    apply_cache(gap);
+    apply_summary(now, gap, request.is_from_outside);
+    end_sequence = gap.end_sequence;
+    return_repair(now, std::move(repair));
+    return end_sequence;
+  };
+  const DataSummary* summary = epochs_.find_summary(request.track, request.epoch);
+  if (request.subscription_age && summary != nullptr &&
+      !summary->find_start(now - *request.subscription_age).is_in_hole) {
+    return_gap(1, 1, DataGapReason::kBeforeSubscription);
+    request.subscription_age.reset();
+  }
+  if (request.is_answered()) return;
+  request.visited_gateway_mask |= static_cast<uint8_t>(1U << context_.config.gateway_index);
+  if (const PeerId sibling = find_next_sibling(now, request); sibling != PeerId::kNone && may_forward(request)) {
+    return context_.transport.send_event(now, sibling, Topic::kDataRepairRequest, encode_message(request),
+                                         /*is_redundant=*/false);
+  }
+  // A publisher that has only stalled, or is reconnecting, still has the messages.
+  if (!epochs_.has_successor(request.track, request.epoch) &&
+      !epochs_.is_log_expired(now, request.track, request.epoch))
+    return;
+  if (request.subscription_age) return_gap(1, 1, DataGapReason::kBeforeSubscription);
   uint64_t gap_end_sequence = 0;
   for (const MissingDataMessage& message : request.messages) {
-    if (message.sequence < gap_end_sequence) continue;
-    gap_end_sequence = log.find_sequence_after(message.sequence);
-    return_repair(now, make_gap_repair(request, message.sequence, gap_end_sequence, DataGapReason::kLost));
+    if (message.sequence >= gap_end_sequence)
+      gap_end_sequence = return_gap(message.sequence, kMaxDataSequence, DataGapReason::kLost);
   }
+}
+
+void DataRepairService::apply_cache(DataGap& gap) const {
+  if (gap.reason != DataGapReason::kLost) return;
+  gap.end_sequence = std::min(gap.end_sequence, get_log(gap.track, gap.epoch).find_sequence_after(gap.first_sequence));
+}
+
+void DataRepairService::apply_summary(TimePoint now, DataGap& gap, bool is_outside) const {
+  const DataSummary* summary = epochs_.find_summary(gap.track, gap.epoch);
+  if (summary == nullptr) return;
+  if (gap.reason == DataGapReason::kLost) summary->classify_gap(gap, is_outside);
+  if (gap.reason == DataGapReason::kBeforeSubscription)
+    gap.end_sequence = std::max(gap.end_sequence, summary->find_start(now - gap.min_age).sequence);
 }
 
 void DataRepairService::receive_repair(TimePoint now, PeerId peer, ByteSpan bytes) {
@@ -108,8 +175,10 @@ void DataRepairService::receive_repair(TimePoint now, PeerId peer, ByteSpan byte
     return;
   }
   const DataTrackId& track = repair->get_track();
-  const bool is_authorized = track.site == context_.site ? publishers_.find_peer(track, repair->get_epoch()) == peer
-                                                         : context_.peers.at(peer).kind == PeerKind::kRemoteGateway;
+  const PeerKind kind = context_.peers.at(peer).kind;
+  const bool is_authorized = track.site == context_.site ? kind == PeerKind::kSibling ||
+                                                               publishers_.find_peer(track, repair->get_epoch()) == peer
+                                                         : kind == PeerKind::kRemoteGateway;
   if (!is_authorized) {
     ++context_.rejections.unauthorized_message_count;
     return;
@@ -117,6 +186,10 @@ void DataRepairService::receive_repair(TimePoint now, PeerId peer, ByteSpan byte
   if (std::optional<DataPacket>& packet = repair->packet) {
     context_.access->import_packet(peer, *packet);
     if (packet->capture_time <= now) cache_packet(*packet);
+  }
+  if (std::optional<DataGap>& gap = repair->gap) {
+    apply_cache(*gap);
+    if (kind == PeerKind::kSibling) apply_summary(now, *gap, is_outside(repair->return_path.back()));
   }
   return_repair(now, std::move(*repair));
 }
@@ -126,6 +199,9 @@ void DataRepairService::return_repair(TimePoint now, DataRepair repair) {
   repair.return_path.pop_back();
   if (!context_.peers.contains(peer)) return;
   const PeerKind kind = context_.peers.at(peer).kind;
+  // The sibling that has the requester decides whether that one may get the packet.
+  if (kind == PeerKind::kSibling && context_.is_open_to_clients && repair.get_track().site == context_.site)
+    return context_.transport.send_event(now, peer, Topic::kDataRepair, encode_message(repair), /*is_redundant=*/false);
   if (kind != PeerKind::kViewer && (kind != PeerKind::kRemoteGateway || repair.return_path.empty())) return;
   // An unmarked message from before the last `air on` stays inside too, and its subscriber must not wait for it.
   if (const std::optional<DataPacket>& packet = repair.packet; packet && context_.access->is_withheld(peer, *packet)) {

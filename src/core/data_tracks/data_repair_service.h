@@ -2,9 +2,12 @@
 // the rest of the request toward the publisher, and passes the answers back.
 //
 // The cache only saves traffic, and serves the messages of a publisher that has exited. A gateway that has lost it
-// passes every request on, so a crash loses no message.
+// passes every request on, so a crash loses no message. Without the publisher, a request visits every gateway of the
+// track's site. The last one answers with a gap, once the publisher cannot return the messages any more. Each gateway
+// on the way back cuts that gap at the next message in its cache.
 #pragma once
 
+#include "core/data_tracks/data_epoch_table.h"
 #include "core/data_tracks/data_publishers.h"
 #include "core/data_tracks/data_sender.h"
 #include "core/data_tracks/page_tracks.h"
@@ -16,12 +19,15 @@ namespace viewcast {
 class DataRepairService {
  public:
   DataRepairService(GatewayContext& context, const NeighborTable& neighbors, const DataPublishers& publishers,
-                    const PageTracks& page_tracks, const DataRouter& router, DataSender& sender)
+                    const PageTracks& page_tracks, const DataEpochTable& epochs, const DataRouter& router,
+                    const DataRouter& ended_router, DataSender& sender)
       : context_(context),
         neighbors_(neighbors),
         publishers_(publishers),
         page_tracks_(page_tracks),
+        epochs_(epochs),
         router_(router),
+        ended_router_(ended_router),
         sender_(sender) {}
 
   // The packet must be authorized, and its capture time must be on this gateway's clock.
@@ -34,10 +40,19 @@ class DataRepairService {
  private:
   // Returns false while the peer exceeds its rate of requests.
   bool charge_request(TimePoint now, PeerId peer);
+  // False for a sibling.
+  [[nodiscard]] bool is_outside(PeerId peer) const;
+  [[nodiscard]] const DataLog& get_log(const DataTrackId& track, uint32_t epoch) const;
   // The publisher of the request's epoch, the next gateway toward it, or PeerId::kNone.
-  [[nodiscard]] PeerId find_upstream_peer(const DataRepairRequest& request) const;
-  // Reports the rest of `request` as lost, because a newer publisher has replaced that of its epoch.
-  void answer_for_replaced_publisher(TimePoint now, const DataRepairRequest& request, const DataLog& log);
+  [[nodiscard]] PeerId find_upstream_peer(TimePoint now, const DataRepairRequest& request) const;
+  // One that the request has not visited, or PeerId::kNone.
+  [[nodiscard]] PeerId find_next_sibling(TimePoint now, const DataRepairRequest& request) const;
+  // For a track of this site.
+  void answer_without_publisher(TimePoint now, DataRepairRequest request);
+  // Ends a lost gap at the next message that this gateway has.
+  void apply_cache(DataGap& gap) const;
+  // Adds what this gateway knows to an answer that was made without the publisher.
+  void apply_summary(TimePoint now, DataGap& gap, bool is_outside) const;
   // Sends `repair` to the last peer of its return path.
   void return_repair(TimePoint now, DataRepair repair);
 
@@ -45,7 +60,9 @@ class DataRepairService {
   const NeighborTable& neighbors_;
   const DataPublishers& publishers_;
   const PageTracks& page_tracks_;
+  const DataEpochTable& epochs_;
   const DataRouter& router_;
+  const DataRouter& ended_router_;
   DataSender& sender_;
   std::map<std::pair<DataTrackId, uint32_t>, DataLog> logs_;  // By track and epoch.
   size_t byte_count_ = 0;                                     // Of all logs.

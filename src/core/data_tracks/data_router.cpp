@@ -16,10 +16,10 @@ Duration apply_hysteresis(Duration delay, Duration previous_delay) {
 
 }  // namespace
 
-void DataRouter::select_routes(std::span<const DataTrackDescriptor> local_tracks,
-                               std::span<const DataNeighbor> neighbors, Duration deadline) {
+void DataRouter::select_routes(std::span<const DataRoute> local_routes, std::span<const DataNeighbor> neighbors,
+                               Duration deadline) {
   Selections selections;
-  for (const DataTrackDescriptor& descriptor : local_tracks) selections[descriptor.get_id()].route = {descriptor};
+  for (const DataRoute& route : local_routes) selections[route.descriptor.get_id()].route = route;
   for (auto& [track, candidates] : list_candidates(neighbors, deadline)) {
     if (selections.size() == kMaxDataTrackCount) break;
     const Selection& previous = selections_[track];
@@ -87,6 +87,7 @@ DataRouter::Selection DataRouter::select_route(std::vector<Candidate> candidates
                       .parent = best.parent,
                       .is_indirect = best.is_indirect};
   DataRoute& route = selection.route;
+  route.ended_epochs = best.route->ended_epochs;
   route.path.push_back(best.parent);
   if (route.path == previous.route.path) route.delay = apply_hysteresis(route.delay, previous.route.delay);
   select_backup_route(std::move(candidates), previous, selection);

@@ -23,6 +23,7 @@ struct DataNeighbor {
   std::optional<BitRate> rate_limit;  // For the tracks toward the neighbour, if they have overfilled the link.
   // What it has sent; null if nothing.
   const DataRouteMap* routes = nullptr;
+  const DataRouteMap* ended_routes = nullptr;
   const DataSubscriptions* subscriptions = nullptr;
   bool is_link_new = false;  // `routes` may predate the link, so a track that they lack is not withdrawn.
 };
@@ -41,7 +42,7 @@ class DataRouter {
 
   explicit DataRouter(SiteId site) : site_(site) {}
 
-  void select_routes(std::span<const DataTrackDescriptor> local_tracks, std::span<const DataNeighbor> neighbors,
+  void select_routes(std::span<const DataRoute> local_routes, std::span<const DataNeighbor> neighbors,
                      Duration deadline);
   // At most kMaxDataTrackCount, the local tracks first.
   [[nodiscard]] const Selections& get_selections() const { return selections_; }

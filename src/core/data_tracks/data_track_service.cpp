@@ -31,6 +31,12 @@ bool is_valid_pattern(const DataTrackId& pattern) {
   return pattern.name == kDataWildcard || is_valid_name(pattern.name);
 }
 
+DataRouteMap make_route_map(std::span<const DataRoute> routes) {
+  DataRouteMap map;
+  for (const DataRoute& route : routes) map.emplace(route.descriptor.get_id(), route);
+  return map;
+}
+
 uint8_t count_preceding_packets(const ReplayWindow& window, uint64_t packet_number) {
   uint8_t count = 0;
   while (count < UINT8_MAX && count < packet_number && !window.is_acceptable(packet_number - count - 1)) ++count;
@@ -47,9 +53,12 @@ DataTrackService::DataTrackService(GatewayContext& context, const NeighborTable&
       directory_(directory),
       publishers_(context),
       page_tracks_(context, std::move(stamp_packet), seed),
+      commands_(context),
+      epoch_table_(context),
       router_(context.site),
+      ended_router_(context.site),
       sender_(context, allocator_),
-      repairs_(context, neighbors, publishers_, page_tracks_, router_, sender_),
+      repairs_(context, neighbors, publishers_, page_tracks_, epoch_table_, router_, ended_router_, sender_),
       dancers_(context) {}
 
 void DataTrackService::receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes) {
@@ -57,7 +66,9 @@ void DataTrackService::receive_message(TimePoint now, PeerId peer, Topic topic, 
   is_in_use_ = true;
   if (topic == Topic::kDataRepairRequest) return repairs_.receive_request(now, peer, bytes);
   if (topic == Topic::kDataRepair) return repairs_.receive_repair(now, peer, bytes);
-  if (topic != Topic::kDataPacket) {
+  if (topic == Topic::kDataReplica) {
+    if (!receive_replica(now, peer, bytes)) ++context_.rejections.malformed_message_count;
+  } else if (topic != Topic::kDataPacket) {
     has_new_state_ = true;
     if (!receive_state(now, peer, topic, bytes)) ++context_.rejections.malformed_message_count;
   } else if (auto packet = parse_data_packet(bytes)) {
@@ -98,9 +109,20 @@ bool DataTrackService::receive_state(TimePoint now, PeerId peer, Topic topic, By
   } else {
     std::optional<DataCatalog> catalog = parse_data_catalog(bytes);
     if (!catalog) return false;
-    DataRouteMap& routes = remote_gateways_[peer].routes.emplace();
-    for (const DataRoute& route : catalog->routes) routes.emplace(route.descriptor.get_id(), route);
+    remote_gateways_[peer].routes = make_route_map(catalog->routes);
+    remote_gateways_[peer].ended_routes = make_route_map(catalog->ended_routes);
   }
+  return true;
+}
+
+bool DataTrackService::receive_replica(TimePoint now, PeerId sibling, ByteSpan bytes) {
+  std::optional<DataReplica> replica = decode_message<DataReplica>(bytes);
+  if (!replica || !std::ranges::all_of(replica->command_packets, &DataPacket::is_valid) ||
+      !epoch_table_.merge_entries(now, sibling, replica->epochs))
+    return false;
+  commands_.receive_replica(sibling, *replica);
+  has_new_state_ |= !replica->command_packets.empty();  // A page awaits the acknowledgement.
+  for (DataPacket& packet : replica->command_packets) receive_packet(now, sibling, std::move(packet));
   return true;
 }
 
@@ -108,6 +130,7 @@ void DataTrackService::remove_peer(PeerId peer) {
   publishers_.remove_peer(peer);
   dancers_.remove_peer(peer);
   repairs_.remove_peer(peer);
+  commands_.remove_peer(peer);
   remote_gateways_.erase(peer);
   subscribers_.erase(peer);
   patterns_.erase(peer);
@@ -141,14 +164,26 @@ void DataTrackService::receive_packet(TimePoint now, PeerId peer, DataPacket pac
 PageResponse DataTrackService::receive_page_request(TimePoint now, uint64_t session_id, const PageRequest& request) {
   is_in_use_ = true;
   if (page_tracks_.open_track(session_id, request.track_name)) update_tracks(now);
-  return page_tracks_.publish_message(now, session_id, request);
+  PageResponse response = page_tracks_.publish_message(now, session_id, request);
+  forward_page_packets(now);
+  return response;
+}
+
+void DataTrackService::forward_page_packets(TimePoint now) {
+  for (DataPacket& packet : page_tracks_.take_packets(now)) {
+    has_new_state_ |= commands_.add_packet(packet);
+    forward_packet(now, std::move(packet), /*is_from_sibling=*/false);
+  }
 }
 
 void DataTrackService::forward_packet(TimePoint now, DataPacket packet, bool is_from_sibling) {
   Transport& transport = context_.transport;
   const Duration age = now - packet.capture_time;
   const bool is_late = age > context_.config.deadline;
-  if (age >= -kMaxCaptureLead) repairs_.cache_packet(packet);
+  if (age >= -kMaxCaptureLead) {
+    repairs_.cache_packet(packet);
+    if (packet.track.site == context_.site) epoch_table_.record_packet(now, packet);
+  }
   if (is_lateness_monitored(packet.track)) record_lateness(now, packet, is_late);
   if (is_late || age < -kMaxCaptureLead || !record_packet(now, packet)) return;
 
@@ -166,8 +201,10 @@ void DataTrackService::forward_packet(TimePoint now, DataPacket packet, bool is_
       transport.send_event(now, sibling, Topic::kDataPacket, bytes, /*is_redundant=*/false);
   }
   dancers_.receive_packet(packet);
-  // The packets of a returning track overtake its route, without which a relay has no edges.
-  if (!router_.get_selections().contains(packet.track) && subscription_history_.has_track(packet.track))
+  // The packets of a returning track overtake its route, without which a relay has no edges. A sibling's packets
+  // also overtake the admission of this site's track.
+  if (!router_.get_selections().contains(packet.track) &&
+      (packet.track.site == context_.site || subscription_history_.has_track(packet.track)))
     sender_.start_backlog(now, packet.track);
   sender_.send_packet(now, packet, std::move(bytes));
 }
@@ -226,8 +263,8 @@ TimePoint DataTrackService::advance(TimePoint now, TimePoint predecessor_time) {
     const TimePoint oldest_time = now - (2 * context_.config.deadline) - kMaxCaptureLead;
     std::erase_if(epochs_, [oldest_time](const auto& entry) { return entry.second.receive_time < oldest_time; });
   }
-  for (DataPacket& packet : page_tracks_.take_packets(now))
-    forward_packet(now, std::move(packet), /*is_from_sibling=*/false);
+  forward_page_packets(now);
+  commands_.confirm_commands(now);
   dancers_.advance(now);
   return sender_.advance(now, predecessor_time);
 }
@@ -245,6 +282,8 @@ void DataTrackService::update_tracks(TimePoint now) {
   const size_t remote_track_count = std::ranges::count_if(router_.get_selections(), is_remote);
   std::vector<DataTrackDescriptor> local_tracks = publishers_.admit_tracks(now, remote_track_count);
   page_tracks_.admit_tracks(now, publishers_, remote_track_count, local_tracks);
+  const DataEpochTable::Routes local_routes = epoch_table_.update_epochs(now, local_tracks);
+  send_replicas(now);
   // The neighbours use a draining gateway's last state until they have its successor's.
   if (context_.is_draining) return;
 
@@ -252,7 +291,10 @@ void DataTrackService::update_tracks(TimePoint now) {
   downlink_limit_.update_limit(now, downlink_meter_.get_rate(now) * kMaxDownlinkOverestimate,
                                context_.transport.get_site_seed().downlink_rate);
   const std::vector<DataNeighbor> neighbors = list_neighbors(now, sessions);
-  router_.select_routes(local_tracks, neighbors, context_.config.deadline);
+  router_.select_routes(local_routes.running_routes, neighbors, context_.config.deadline);
+  std::vector<DataNeighbor> ended_neighbors = neighbors;
+  for (DataNeighbor& neighbor : ended_neighbors) neighbor.routes = neighbor.ended_routes;
+  ended_router_.select_routes(local_routes.ended_routes, ended_neighbors, context_.config.deadline);
   for (const PeerId peer : std::views::keys(patterns_)) apply_patterns(peer);
   allocator_.allocate_copies(now, sender_.get_uplink_share(), router_.get_selections(), neighbors);
   allocator_.allocate_viewer_copies(list_outside_requests(now));
@@ -268,11 +310,10 @@ void DataTrackService::update_tracks(TimePoint now) {
     if (link_peer != PeerId::kNone) sender_.set_link(now, site, link_peer, peers);
     DataCatalog catalog = link_peer != PeerId::kNone ? make_catalog(site) : DataCatalog{};
     // A closed gateway forwards no packet, so it offers no relayed route.
-    if (!context_.is_open_to_clients) {
-      std::erase_if(catalog.routes,
-                    [this](const DataRoute& route) { return route.descriptor.get_id().site != context_.site; });
-    }
-    send_remote_state(now, peers, Topic::kDataRoutes, encode_message(catalog), catalog.routes.empty());
+    if (!context_.is_open_to_clients)
+      catalog.erase_tracks_if([this](const DataTrackId& track) { return track.site != context_.site; });
+    send_remote_state(now, peers, Topic::kDataRoutes, encode_message(catalog),
+                      catalog.routes.empty() && catalog.ended_routes.empty());
     const DataSubscriptions& message = subscriptions[site];
     send_remote_state(now, peers, Topic::kDataSubscriptions, encode_message(message),
                       message.tracks.empty() && message.backup_tracks.empty());
@@ -288,9 +329,7 @@ void DataTrackService::update_tracks(TimePoint now) {
       if (context_.access->is_permitted(peer, site) && catalog.unreachable_site_names.size() < kMaxUnreachableSiteCount)
         catalog.unreachable_site_names.push_back(name);
     }
-    std::erase_if(catalog.routes, [&](const DataRoute& route) {
-      return !context_.access->is_permitted(peer, route.descriptor.get_id());
-    });
+    catalog.erase_tracks_if([&](const DataTrackId& track) { return !context_.access->is_permitted(peer, track); });
     for (DataRoute& route : catalog.routes) {
       const DataTrackId track = route.descriptor.get_id();
       if (tracks.contains(track) && context_.access->is_outside(peer) &&
@@ -303,6 +342,17 @@ void DataTrackService::update_tracks(TimePoint now) {
       }
     }
     context_.send_state(now, peer, Topic::kDataCatalog, catalog);
+  }
+}
+
+void DataTrackService::send_replicas(TimePoint now) {
+  if (!context_.is_open_to_clients) return;
+  const std::vector<DataEpochEntry> epochs = epoch_table_.list_entries(now);
+  if (epochs.empty()) return;
+  for (const PeerId sibling : siblings_) {
+    DataReplica replica = commands_.make_replica(sibling);
+    replica.epochs = epochs;
+    context_.send_state(now, sibling, Topic::kDataReplica, replica);
   }
 }
 
@@ -353,9 +403,12 @@ std::vector<DataNeighbor> DataTrackService::list_neighbors(TimePoint now, const 
       const bool is_link = peer == link_peer;
       if (entry == remote_gateways_.end()) continue;
       if (!is_link && now > context_.transport.get_last_receive_time(peer) + kPredecessorTimeout) continue;
-      const auto& [routes, subscriptions, sent_topics, unlinked_time] = entry->second;
+      const auto& [routes, ended_routes, subscriptions, sent_topics, unlinked_time] = entry->second;
       if (is_link) neighbor.is_link_new = now < unlinked_time + kPredecessorTimeout;
-      if (routes && (is_link || neighbor.routes == nullptr)) neighbor.routes = &*routes;
+      if (routes && (is_link || neighbor.routes == nullptr)) {
+        neighbor.routes = &*routes;
+        neighbor.ended_routes = &ended_routes;
+      }
       if (subscriptions && (is_link || neighbor.subscriptions == nullptr)) neighbor.subscriptions = &*subscriptions;
     }
     neighbors.push_back(neighbor);
@@ -446,6 +499,13 @@ DataCatalog DataTrackService::make_catalog(SiteId site) const {
     if (!allocator_.can_admit(track, route.descriptor.get_allocated_rate(), site)) {
       route.state = std::max(route.state, DataTrackState::kBandwidth);
     }
+  }
+  for (const DataRouter::Selection& selection : std::views::values(ended_router_.get_selections())) {
+    if (std::ranges::count(selection.route.path, site) > 0) continue;
+    // Repairs need no backup route.
+    DataRoute& route = catalog.ended_routes.emplace_back(selection.route);
+    route.backup_delay = {};
+    route.backup_path.clear();
   }
   return catalog;
 }

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "core/base/lateness_detector.h"
+#include "core/data_tracks/command_replicator.h"
 #include "core/data_tracks/dancer_service.h"
 #include "core/data_tracks/data_downlink.h"
 #include "core/data_tracks/data_publishers.h"
@@ -32,6 +33,8 @@ class DataTrackService {
   void remove_peer(PeerId peer);
   // A session is one page's connection. The host has authorized it, and calls advance afterwards.
   PageResponse receive_page_request(TimePoint now, uint64_t session_id, const PageRequest& request);
+  // Calls `handler` once the pages' commands so far would survive a crash of this gateway.
+  void wait_for_page_commands(std::function<void()> handler) { commands_.add_handler(std::move(handler)); }
   void close_page_session(TimePoint now, uint64_t session_id) { page_tracks_.close_session(now, session_id); }
   // Returns the time of the next call. predecessor_time is Election::get_predecessor_time.
   TimePoint advance(TimePoint now, TimePoint predecessor_time);
@@ -43,6 +46,7 @@ class DataTrackService {
   // What a gateway of another site has sent, and was sent.
   struct RemoteGateway {
     std::optional<DataRouteMap> routes;
+    DataRouteMap ended_routes;
     std::optional<DataSubscriptions> subscriptions;
     std::set<Topic> sent_topics;
     TimePoint unlinked_time = kDistantPast;  // When it last was not the peer of a link.
@@ -60,7 +64,9 @@ class DataTrackService {
 
   // Returns false if the value is malformed.
   bool receive_state(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes);
+  bool receive_replica(TimePoint now, PeerId sibling, ByteSpan bytes);
   void receive_packet(TimePoint now, PeerId peer, DataPacket packet);
+  void forward_page_packets(TimePoint now);
   // Takes an authorized packet, with its capture time on this gateway's clock.
   void forward_packet(TimePoint now, DataPacket packet, bool is_from_sibling);
   [[nodiscard]] bool is_lateness_monitored(const DataTrackId& track) const;
@@ -75,6 +81,7 @@ class DataTrackService {
   void apply_patterns(PeerId peer);
 
   void update_tracks(TimePoint now);
+  void send_replicas(TimePoint now);
   [[nodiscard]] std::vector<DataNeighbor> list_neighbors(TimePoint now, const SiteSessions& sessions) const;
   // Of the sites whose fastest route meets the deadline.
   [[nodiscard]] Duration get_max_route_delay() const;
@@ -93,7 +100,10 @@ class DataTrackService {
   const SiteDirectory& directory_;
   DataPublishers publishers_;
   PageTracks page_tracks_;
+  CommandReplicator commands_;
+  DataEpochTable epoch_table_;
   DataRouter router_;
+  DataRouter ended_router_;  // For DataCatalog::ended_routes.
   DataAllocator allocator_;
   DataDownlink downlink_;
   DataLineLimit downlink_limit_;

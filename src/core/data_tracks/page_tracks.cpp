@@ -100,6 +100,7 @@ PageResponse PageTracks::publish_message(TimePoint now, uint64_t session_id, con
   }
   epoch.last_session_id = session_id;
   epoch.last_capture_time = capture_time;
+  epoch.publish_delay = now - capture_time;
   epoch.idle_report_time = std::max(epoch.idle_report_time, now + (kIdleReportInterval / 2));
   return {};
 }
@@ -119,7 +120,10 @@ std::vector<DataPacket> PageTracks::take_packets(TimePoint now) {
   for (Track& track : std::views::values(tracks_)) {
     if (!track.epoch || now < track.epoch->idle_report_time) continue;
     track.epoch->idle_report_time = now + kIdleReportInterval;
-    DataPacket report = make_idle_report(track.epoch->last_sequence);
+    // No page can still send a message of a closed track.
+    const Duration max_publish_delay =
+        track.session_ids.empty() ? 0us : context_.config.deadline + track.epoch->publish_delay;
+    DataPacket report = make_idle_report(track.epoch->last_sequence, max_publish_delay);
     report.capture_time = now;
     queue_packet(*track.epoch, std::move(report));
   }

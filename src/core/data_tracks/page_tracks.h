@@ -67,7 +67,6 @@ class PageTracks {
   // Returns nothing unless this gateway publishes the request's track in the request's epoch.
   [[nodiscard]] std::optional<std::vector<DataRepair>> answer_request(TimePoint now,
                                                                       const DataRepairRequest& request) const;
-  [[nodiscard]] bool is_publishing(const DataTrackId& track) const { return find_epoch(track) != nullptr; }
 
  private:
   struct Epoch {
@@ -75,8 +74,9 @@ class PageTracks {
     uint64_t last_sequence = 0;
     uint64_t last_private_sequence = 0;
     uint64_t last_packet_number = 0;
-    uint64_t last_session_id = 0;  // These two are of the last message.
+    uint64_t last_session_id = 0;  // These three are of the last message.
     TimePoint last_capture_time = kDistantPast;
+    Duration publish_delay{};
     TimePoint idle_report_time = kDistantPast;  // Of the next one.
     TrackRateLimiter rate_limiter;
     DataHistory history;

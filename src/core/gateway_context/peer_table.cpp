@@ -46,12 +46,14 @@ std::optional<bool> check_topic_authorization(PeerKind kind, Topic topic) {
     case Topic::kAirReport:
       return kind != PeerKind::kViewer && kind != PeerKind::kRemoteGateway;
     case Topic::kKeyframeRequest:
-    case Topic::kDataRepairRequest:
       return kind == PeerKind::kViewer || kind == PeerKind::kRemoteGateway;
+    case Topic::kDataRepairRequest:
+      return kind != PeerKind::kCamera && kind != PeerKind::kTrack;
     case Topic::kSiblingState:
     case Topic::kForestReplica:
     case Topic::kPathReplica:
     case Topic::kUplinkUsage:
+    case Topic::kDataReplica:
       return kind == PeerKind::kSibling;
     case Topic::kGatewayRole:
     case Topic::kForestPeering:

@@ -24,8 +24,7 @@ ByteVector filter_layout(const ViewerSession& session, ByteSpan value) {
 ByteVector filter_catalog(const ViewerSession& session, ByteSpan value) {
   DataCatalog catalog = parse_data_catalog(value).value_or(DataCatalog{});
   const auto is_excluded = [&](const std::string& site_name) { return !session.is_permitted(make_site_id(site_name)); };
-  std::erase_if(catalog.routes,
-                [&](const DataRoute& route) { return !session.is_permitted(route.descriptor.get_id()); });
+  catalog.erase_tracks_if([&](const DataTrackId& track) { return !session.is_permitted(track); });
   std::erase_if(catalog.unreachable_site_names, is_excluded);
   return encode_message(catalog);
 }

@@ -52,8 +52,10 @@ void prove_remote_timing(TimePoint now, const std::optional<ReferenceStamp>& sta
   const auto last_hop =
       TimeInterval::from_middle(timing.viewer_stamp.capture_time - gateway.capture_time,
                                 std::max(0us, timing.viewer_stamp.clock_error - gateway.clock_error) + kLocalHopMargin);
+  // A resent message of a track may be older than kMaxClockError.
+  const TimePoint min_time = std::min(now - kMaxClockError, timing.viewer_stamp.capture_time - (kMaxClockError / 2));
   // No frame arrives before its capture.
-  TimeInterval proved = TimeInterval{(now - kMaxClockError).time_since_epoch(), now.time_since_epoch()} - last_hop;
+  TimeInterval proved = TimeInterval{min_time.time_since_epoch(), now.time_since_epoch()} - last_hop;
   std::optional<TimeInterval> by_packets;
   if (peer_clock != nullptr) {
     by_packets = peer_clock->translate_stamp(timing.site_stamp);

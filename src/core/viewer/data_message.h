@@ -30,7 +30,8 @@ struct IdleReport {
   TimePoint time;
   uint32_t epoch = 0;
   uint64_t last_sequence = 0;
-  uint64_t last_private_sequence = 0;  // As in DataPacket.
+  uint64_t last_private_sequence = 0;      // As in DataPacket.
+  TimePoint complete_time = kDistantPast;  // Every later message is captured after this time.
 };
 
 // The fragments of one message.

@@ -8,9 +8,6 @@
 namespace viewcast {
 namespace {
 
-// A running publisher sends a message or an idle report more often.
-constexpr Duration kSilenceTimeout = 2 * kIdleReportInterval;
-
 size_t get_memory_size(const DataMessage& message) {
   return sizeof message + message.payload.size();
 }
@@ -25,6 +22,7 @@ DataReliableBuffer::DataReliableBuffer(const DataTrackDescriptor& descriptor, Ti
 
 void DataReliableBuffer::record_arrival(TimePoint now, uint64_t next_sequence, uint64_t published_sequence) {
   arrival_time_ = now;
+  expiry_time_ = std::max(expiry_time_, now + kDataLogDuration);
   request_time_ = std::min(request_time_, now + kDataReorderTimeout);
   end_sequence_ = std::max(end_sequence_, published_sequence + 1);
   if (is_start_known_) return;
@@ -53,10 +51,28 @@ void DataReliableBuffer::receive_idle_report(TimePoint now, const IdleReport& re
   release_messages(now);
 }
 
+void DataReliableBuffer::receive_end(TimePoint now, uint64_t last_sequence) {
+  record_arrival(now, last_sequence + 1, last_sequence);
+  final_end_sequence_ = std::max(final_end_sequence_, last_sequence + 1);
+  expiry_time_ = kNever;
+  release_messages(now);
+}
+
+void DataReliableBuffer::record_unlisting(TimePoint now) {
+  if (expiry_time_ == kNever) expiry_time_ = now + kDataLogDuration;
+}
+
 void DataReliableBuffer::receive_gap(TimePoint now, const DataGap& gap) {
   if (gap.reason != DataGapReason::kBeforeSubscription) {
-    DataGap& stored_gap = gaps_.try_emplace(gap.end_sequence, gap).first->second;
-    if (gap.first_sequence < stored_gap.first_sequence) stored_gap = gap;
+    // A gap without an end says nothing about what a stalled publisher sends later.
+    const bool is_unbounded = gap.end_sequence == kMaxDataSequence;
+    if (is_unbounded && gap.first_sequence <= end_sequence_) final_end_sequence_ = end_sequence_;
+    const uint64_t end_sequence = is_unbounded ? end_sequence_ : gap.end_sequence;
+    if (gap.first_sequence < end_sequence) {
+      DataGap& stored_gap = gaps_.try_emplace(end_sequence, gap).first->second;
+      if (gap.first_sequence < stored_gap.first_sequence) stored_gap = gap;
+      stored_gap.end_sequence = end_sequence;
+    }
     if (gaps_.size() > window_size_) gaps_.erase(std::prev(gaps_.end()));
   } else if (!is_start_known_) {
     receive_start(now, gap);
@@ -115,7 +131,7 @@ void DataReliableBuffer::release_messages(TimePoint now) {
   }
   VIEWCAST_ASSERT(next_sequence_ <= end_sequence_);
   if (is_start_known_ && report_ && report_->last_sequence < end_sequence_ - get_pending_count())
-    complete_time_ = std::max(complete_time_, report_->time);
+    complete_time_ = std::max(complete_time_, report_->complete_time);
 }
 
 DataMessage DataReliableBuffer::take_message(TimePoint now) {
@@ -126,7 +142,8 @@ DataMessage DataReliableBuffer::take_message(TimePoint now) {
   if (!message.is_gap()) {
     // Messages take different routes, whose translations of the capture time differ slightly.
     message.timing.capture_time = last_capture_time_ = std::max(last_capture_time_, message.timing.capture_time);
-    complete_time_ = std::max(complete_time_, last_capture_time_);
+    // The next message may have the same capture time.
+    complete_time_ = std::max(complete_time_, message.timing.earliest_time - 1us);
   }
   release_messages(now);
   return message;
@@ -138,14 +155,14 @@ uint64_t DataReliableBuffer::get_pending_count() const {
 
 std::vector<DataRepairRequest> DataReliableBuffer::poll_requests(TimePoint now, Duration retry_interval) {
   if (now < request_time_) return {};
-  if (is_expired(now)) {
-    is_start_known_ = true;
+  if (is_expired(now) || is_finished()) {
+    is_start_known_ |= next_sequence_ < end_sequence_;
     release_messages(now);
     request_time_ = kNever;
     return {};
   }
-  const bool is_silent = now >= arrival_time_ + kSilenceTimeout;
-  request_time_ = (is_silent ? now : arrival_time_) + kSilenceTimeout;
+  const bool is_silent = now >= arrival_time_ + kIdleReportTimeout;
+  request_time_ = (is_silent ? now : arrival_time_) + kIdleReportTimeout;
   // Returns whether a request that was last sent at send_time is due, and schedules its repetition.
   const auto poll_retry = [&](TimePoint& send_time) {
     const bool is_due = now >= send_time + retry_interval;
@@ -157,7 +174,7 @@ std::vector<DataRepairRequest> DataReliableBuffer::poll_requests(TimePoint now, 
   std::vector<DataRepairRequest> requests;
   if (!is_start_known_ && poll_retry(start_request_time_))
     requests.emplace_back(empty_request).subscription_age = now - subscription_time_ + start_margin_;
-  const uint64_t end_sequence = end_sequence_ + (is_silent ? window_size_ : 0);
+  const uint64_t end_sequence = end_sequence_ + (is_silent && !is_end_known() ? window_size_ : 0);
   for (uint64_t sequence = next_sequence_; sequence < std::min(end_sequence, next_sequence_ + window_size_);
        ++sequence) {
     if (find_gap(sequence) != nullptr) continue;

@@ -3,10 +3,13 @@
 // Invariant: from the subscription's first message on, every sequence number is released exactly once and in order,
 // as a message or within a gap. No deadline applies.
 //
-// The buffer first asks which message is the subscription's first. It then requests each message that a later message
-// or an idle report shows to be missing, and repeats the request until the message or a DataGap arrives. If the epoch
-// falls silent, it also requests the messages after the newest, which a gateway may have from a publisher that has
-// exited. After kDataLogDuration of silence nobody has the missing messages, and they are released as lost.
+// The buffer first asks which message is the subscription's first. It then requests each message that a later message,
+// an idle report or the epoch's last sequence number shows to be missing, and repeats the request until the message or
+// a DataGap arrives. The catalog states that number. If the epoch falls silent without one, as after a restart of all
+// gateways of its site, the buffer requests the messages after the newest, which a relay may have.
+//
+// The buffer expires after kDataLogDuration without a packet and without a listing as ended. Nobody then has the
+// missing messages, and they are released as lost. It continues with the next packet or listing.
 #pragma once
 
 #include <deque>
@@ -26,6 +29,9 @@ class DataReliableBuffer {
   void receive_packet(TimePoint now, DataPacket packet, const CaptureTiming& timing);
   void receive_idle_report(TimePoint now, const IdleReport& report);
   void receive_gap(TimePoint now, const DataGap& gap);
+  // The catalog lists the epoch as ended, until the next call of record_unlisting.
+  void receive_end(TimePoint now, uint64_t last_sequence);
+  void record_unlisting(TimePoint now);
 
   // Returns the requests that are due. One that has no answer is repeated after retry_interval.
   std::vector<DataRepairRequest> poll_requests(TimePoint now, Duration retry_interval);
@@ -39,6 +45,8 @@ class DataReliableBuffer {
   [[nodiscard]] uint32_t get_epoch() const { return descriptor_.epoch; }
   // Of the messages that are known to be published, and have not been taken.
   [[nodiscard]] uint64_t get_pending_count() const;
+  // Whether the subscription may cover messages that have not been released.
+  [[nodiscard]] bool expects_messages() const { return request_time_ != kNever && !is_finished(); }
   // Every message that was captured up to this time has been taken. It is kDistantPast at first.
   [[nodiscard]] TimePoint get_complete_time() const { return complete_time_; }
   // When a lost message was last released.
@@ -59,7 +67,11 @@ class DataReliableBuffer {
   // The message or gap at next_sequence_, if it is known.
   std::optional<DataMessage> extract_next_message(TimePoint now);
   [[nodiscard]] const DataGap* find_gap(uint64_t sequence) const;
-  [[nodiscard]] bool is_expired(TimePoint now) const { return now >= arrival_time_ + kDataLogDuration; }
+  [[nodiscard]] bool is_expired(TimePoint now) const { return now >= expiry_time_; }
+  [[nodiscard]] bool is_end_known() const { return final_end_sequence_ >= end_sequence_; }
+  [[nodiscard]] bool is_finished() const {
+    return is_start_known_ && is_end_known() && next_sequence_ == end_sequence_;
+  }
 
   DataTrackDescriptor descriptor_;
   TimePoint subscription_time_;
@@ -70,6 +82,8 @@ class DataReliableBuffer {
   // The first message that is not released. Until is_start_known_, the subscription may start earlier.
   uint64_t next_sequence_ = kMaxDataSequence;
   uint64_t end_sequence_ = 1;  // Follows the newest message that is known to be published.
+  // Follows the epoch's last message, or is 0. It is obsolete once a stalled publisher continues.
+  uint64_t final_end_sequence_ = 0;
   std::map<uint64_t, Entry> entries_;
   std::map<uint64_t, DataGap> gaps_;  // By end_sequence; at most window_size_.
   std::deque<std::pair<TimePoint, DataMessage>> released_;
@@ -77,7 +91,8 @@ class DataReliableBuffer {
   size_t released_byte_count_ = 0;
 
   std::optional<IdleReport> report_;
-  TimePoint arrival_time_ = kDistantPast;  // Of the newest packet or idle report.
+  TimePoint arrival_time_ = kDistantPast;  // Of the newest packet, idle report or listing as ended.
+  TimePoint expiry_time_ = kDistantPast;
   TimePoint request_time_ = kNever;
   TimePoint start_request_time_ = kDistantPast;
   TimePoint complete_time_ = kDistantPast;

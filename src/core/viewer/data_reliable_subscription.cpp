@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <ranges>
 
 #include "core/base/error.h"
 
@@ -11,10 +12,6 @@ namespace {
 // Beyond the route's round trip: for the subscriber's own hop, and for the queues of repairs.
 constexpr Duration kRetryMargin = 300ms;
 
-bool has_pending_messages(const DataReliableBuffer& buffer) {
-  return buffer.get_pending_count() > 0;
-}
-
 }  // namespace
 
 DataReliableBuffer& DataReliableSubscription::get_buffer(const DataTrackDescriptor& descriptor) {
@@ -22,6 +19,32 @@ DataReliableBuffer& DataReliableSubscription::get_buffer(const DataTrackDescript
   if (buffer != buffers_.end()) return *buffer;
   if (buffers_.size() == kMaxEpochCount) buffers_.pop_front();
   return buffers_.emplace_back(descriptor, start_time_);
+}
+
+void DataReliableSubscription::record_unlisting(TimePoint now) {
+  running_epoch_.reset();
+  for (DataReliableBuffer& buffer : buffers_) buffer.record_unlisting(now);
+}
+
+// Known epochs keep their order, because a relay's route may be older than one that has been seen.
+void DataReliableSubscription::record_route(TimePoint now, const DataRoute& route, bool is_running) {
+  route_delay_ = route.delay;
+  if (is_running) running_epoch_ = route.descriptor.epoch;
+  auto successor = std::ranges::find(buffers_, route.descriptor.epoch, &DataReliableBuffer::get_epoch);
+  for (const auto& [descriptor, last_sequence] : std::views::reverse(route.ended_epochs)) {
+    const auto buffer = std::ranges::find(buffers_, descriptor.epoch, &DataReliableBuffer::get_epoch);
+    successor = buffer != buffers_.end() ? buffer : buffers_.emplace(successor, descriptor, start_time_);
+    successor->receive_end(now, last_sequence);
+  }
+  while (buffers_.size() > kMaxEpochCount) buffers_.pop_front();
+}
+
+size_t DataReliableSubscription::find_current_index() const {
+  const auto is_current = [this](const DataReliableBuffer& buffer) {
+    // A publisher that has continued after a stall may precede an epoch that ran meanwhile.
+    return buffer.get_pending_count() > 0 || (buffer.expects_messages() && buffer.get_epoch() != running_epoch_);
+  };
+  return static_cast<size_t>(std::ranges::find_if(buffers_, is_current) - buffers_.begin());
 }
 
 void DataReliableSubscription::receive_gap(TimePoint now, const DataGap& gap) {
@@ -43,13 +66,13 @@ TimePoint DataReliableSubscription::get_request_time() const {
 }
 
 TimePoint DataReliableSubscription::get_release_time() const {
-  const auto buffer = std::ranges::find_if(buffers_, has_pending_messages);
-  return buffer != buffers_.end() ? buffer->get_release_time() : kNever;
+  const size_t index = find_current_index();
+  return index < buffers_.size() ? buffers_[index].get_release_time() : kNever;
 }
 
 DataMessage DataReliableSubscription::take_message(TimePoint now) {
   VIEWCAST_ASSERT(get_release_time() != kNever);
-  return std::ranges::find_if(buffers_, has_pending_messages)->take_message(now);
+  return buffers_[find_current_index()].take_message(now);
 }
 
 TimePoint DataReliableSubscription::get_loss_time() const {
@@ -60,11 +83,9 @@ TimePoint DataReliableSubscription::get_loss_time() const {
 
 DataProgress DataReliableSubscription::get_progress() const {
   DataProgress progress;
-  for (const DataReliableBuffer& buffer : buffers_) {
-    if (progress.pending_message_count == 0)
-      progress.complete_time = std::max(progress.complete_time, buffer.get_complete_time());
-    progress.pending_message_count += buffer.get_pending_count();
-  }
+  for (const DataReliableBuffer& buffer : buffers_) progress.pending_message_count += buffer.get_pending_count();
+  for (size_t index = 0, count = std::min(find_current_index() + 1, buffers_.size()); index < count; ++index)
+    progress.complete_time = std::max(progress.complete_time, buffers_[index].get_complete_time());
   return progress;
 }
 

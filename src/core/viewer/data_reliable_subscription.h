@@ -1,5 +1,5 @@
-// A reliable subscription to one data track: a DataReliableBuffer for each epoch, in the order of their first packets.
-// The messages of a restarted publisher wait while an earlier epoch has pending messages.
+// A reliable subscription to one data track: a DataReliableBuffer for each epoch, in the order of the catalog.
+// The messages of an epoch wait until every earlier one has been taken up to its last sequence number.
 #pragma once
 
 #include "core/viewer/data_reliable_buffer.h"
@@ -14,15 +14,17 @@ struct DataProgress {
 
 class DataReliableSubscription {
  public:
-  // Past this, the oldest epoch is forgotten.
-  static constexpr size_t kMaxEpochCount = 32;
+  // Past this, the oldest epoch is forgotten. No catalog lists that one any more, so it cannot start again.
+  static constexpr size_t kMaxEpochCount = 2 * kMaxEndedEpochCount;
 
   explicit DataReliableSubscription(TimePoint start_time) : start_time_(start_time) {}
 
   // Creates the buffer of a new epoch. The caller must pass it a packet or an idle report.
   DataReliableBuffer& get_buffer(const DataTrackDescriptor& descriptor);
   void receive_gap(TimePoint now, const DataGap& gap);
-  void set_route_delay(Duration delay) { route_delay_ = delay; }
+  // For each new catalog, call the first function, and then the second with each route of the track.
+  void record_unlisting(TimePoint now);
+  void record_route(TimePoint now, const DataRoute& route, bool is_running);
 
   // These are as in DataReliableBuffer.
   std::vector<DataRepairRequest> poll_requests(TimePoint now);
@@ -33,7 +35,11 @@ class DataReliableSubscription {
   [[nodiscard]] DataProgress get_progress() const;
 
  private:
+  // The index of the first buffer for which all later ones wait, or the count of all.
+  [[nodiscard]] size_t find_current_index() const;
+
   TimePoint start_time_;
+  std::optional<uint32_t> running_epoch_;
   Duration route_delay_{};
   std::deque<DataReliableBuffer> buffers_;
 };

@@ -59,9 +59,13 @@ void DataSubscriber::Track::receive_packet(TimePoint now, DataPacket packet, con
     reliable_subscription
         ? reliable_subscription->get_buffer(*descriptor).receive_packet(now, std::move(packet), timing)
         : buffer.receive_packet(now, std::move(packet), timing);
-  } else if (const std::optional<uint64_t> last_sequence = parse_idle_report(packet)) {
+  } else if (const std::optional<IdleReportPayload> payload = parse_idle_report(packet)) {
     if (idle_report && timing.capture_time <= idle_report->time) return;
-    idle_report = IdleReport{timing.capture_time, packet.epoch, *last_sequence, packet.last_private_sequence};
+    idle_report = IdleReport{.time = timing.capture_time,
+                             .epoch = packet.epoch,
+                             .last_sequence = payload->last_sequence,
+                             .last_private_sequence = packet.last_private_sequence,
+                             .complete_time = timing.earliest_time - payload->max_publish_delay - 1us};
     reliable_subscription ? reliable_subscription->get_buffer(*descriptor).receive_idle_report(now, *idle_report)
                           : buffer.record_idle_report(now, *idle_report);
   }
@@ -166,10 +170,10 @@ TimePoint DataSubscriber::send_repair_requests(TimePoint now) {
 void DataSubscriber::send_request(TimePoint now) {
   const auto active_catalog = catalogs_.find(active_gateway_);
   if (active_catalog != catalogs_.end() && active_catalog->second) catalog_ = active_catalog->second;
-  update_tracks();
+  update_tracks(now);
   DataRequest request{.patterns = {patterns_.begin(), patterns_.end()}};
   for (auto& [id, track] : tracks_) {
-    if (track.is_subscribed) request.tracks.push_back(id);
+    if (track.is_subscribed && (track.is_listed || tracks_.size() <= kMaxDataTrackCount)) request.tracks.push_back(id);
     for (auto& [packet, timing] : std::exchange(track.pending_packets, {}))
       track.receive_packet(now, std::move(packet), timing);
   }
@@ -200,24 +204,35 @@ void DataSubscriber::apply_patterns(const DataTrackId& id, Track& track) const {
   }
 }
 
-void DataSubscriber::update_tracks() {
+DataSubscriber::Track* DataSubscriber::record_route(TimePoint now, const DataRoute& route, bool is_running) {
+  const DataTrackId id = route.descriptor.get_id();
+  if (!matches_data_pattern(patterns_, id)) return nullptr;
+  Track& track = tracks_[id];
+  for (const EndedDataEpoch& epoch : route.ended_epochs) track.add_descriptor(epoch.descriptor);
+  track.add_descriptor(route.descriptor);
+  apply_patterns(id, track);
+  if (track.reliable_subscription) track.reliable_subscription->record_route(now, route, is_running);
+  return &track;
+}
+
+void DataSubscriber::update_tracks(TimePoint now) {
   for (auto& [id, track] : tracks_) {
-    track.is_listed = false;
+    track.is_listed = track.is_ended = false;
     apply_patterns(id, track);
+    if (track.reliable_subscription) track.reliable_subscription->record_unlisting(now);
   }
   if (!catalog_) return;
+  for (const DataRoute& route : catalog_->ended_routes) {
+    if (Track* track = record_route(now, route, /*is_running=*/false)) track->is_ended = true;
+  }
   for (const DataRoute& route : catalog_->routes) {
-    const DataTrackId id = route.descriptor.get_id();
-    if (!matches_data_pattern(patterns_, id)) continue;
-    Track& track = tracks_[id];
-    track.add_descriptor(route.descriptor);
-    track.buffer.set_backup_lag(route.backup_delay - route.delay);
-    track.is_listed = true;
-    apply_patterns(id, track);
-    if (track.reliable_subscription) track.reliable_subscription->set_route_delay(route.delay);
+    if (Track* track = record_route(now, route, /*is_running=*/true)) {
+      track->buffer.set_backup_lag(route.backup_delay - route.delay);
+      track->is_listed = true;
+    }
   }
   if (tracks_.size() > kMaxDataTrackCount)
-    std::erase_if(tracks_, [](const auto& entry) { return !entry.second.is_listed; });
+    std::erase_if(tracks_, [](const auto& entry) { return !entry.second.is_listed && !entry.second.is_ended; });
 }
 
 std::optional<std::string> DataSubscriber::set_patterns(TimePoint now, std::span<const std::string> patterns,
@@ -244,7 +259,7 @@ std::optional<std::string> DataSubscriber::set_patterns(TimePoint now, std::span
   }
   patterns_ = live_patterns_;
   for (const auto& [pattern, time] : reliable_patterns_) patterns_.insert(pattern);
-  update_tracks();
+  update_tracks(now);
   is_request_stale_ = true;
   return std::nullopt;
 }

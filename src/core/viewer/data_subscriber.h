@@ -69,6 +69,7 @@ class DataSubscriber {
     std::pair<uint32_t, uint64_t> delivered_position;
     std::optional<IdleReport> idle_report;
     bool is_listed = false;  // A track stays requested while it is not, so that a failover interrupts nothing.
+    bool is_ended = false;   // It is in DataCatalog::ended_routes.
     // The buffer of an unsubscribed track is kept, because it rejects the copies of delivered messages.
     bool is_subscribed = false;
 
@@ -82,7 +83,9 @@ class DataSubscriber {
     [[nodiscard]] DataTrackState get_state(TimePoint now) const;
   };
 
-  void update_tracks();
+  void update_tracks(TimePoint now);
+  // Returns null if no pattern matches the route's track.
+  Track* record_route(TimePoint now, const DataRoute& route, bool is_running);
   void apply_patterns(const DataTrackId& id, Track& track) const;
   void send_request(TimePoint now);
   // Returns the time of the next call.

@@ -12,17 +12,18 @@ namespace {
 constexpr size_t kPacketOverhead = 128;
 constexpr size_t kMaxIdleReportSize = 16;
 
-struct IdleReportPayload {
-  static constexpr bool kIsCompact = true;
-
-  uint64_t last_sequence = 0;
-
-  static auto tie_fields(auto& self) { return std::tie(self.last_sequence); }
-};
-
 std::optional<std::string> find_range_error(const char* name, uint32_t value, uint32_t max_value) {
   if (value >= 1 && value <= max_value) return std::nullopt;
   return std::string(name) + " = " + std::to_string(value) + " is not in [1, " + std::to_string(max_value) + "]";
+}
+
+bool is_valid_route(const DataRoute& route) {
+  const auto is_valid_epoch = [&route](const EndedDataEpoch& epoch) {
+    return epoch.is_valid() && epoch.descriptor.get_id() == route.descriptor.get_id();
+  };
+  return !route.descriptor.find_error() && is_valid_clock_error(route.delay) && route.path.size() <= kMaxDataHopCount &&
+         is_valid_clock_error(route.backup_delay) && route.backup_path.size() <= kMaxDataHopCount &&
+         route.ended_epochs.size() <= kMaxEndedEpochCount && std::ranges::all_of(route.ended_epochs, is_valid_epoch);
 }
 
 }  // namespace
@@ -101,15 +102,17 @@ std::vector<DataPacket> split_data_message(const DataPacket& header, ByteSpan pa
   return packets;
 }
 
-DataPacket make_idle_report(uint64_t last_sequence) {
-  return {.fragment_count = 2, .payload = encode_message(IdleReportPayload{last_sequence})};
+DataPacket make_idle_report(uint64_t last_sequence, Duration max_publish_delay) {
+  return {.fragment_count = 2, .payload = encode_message(IdleReportPayload{last_sequence, max_publish_delay})};
 }
 
-std::optional<uint64_t> parse_idle_report(const DataPacket& packet) {
+std::optional<IdleReportPayload> parse_idle_report(const DataPacket& packet) {
   if (packet.sequence != 0 || packet.fragment_count != 2 || packet.payload.size() > kMaxIdleReportSize)
     return std::nullopt;
   const auto payload = decode_message<IdleReportPayload>(packet.payload);
-  return payload && payload->last_sequence < kMaxDataSequence ? std::optional(payload->last_sequence) : std::nullopt;
+  const bool is_valid = payload && payload->last_sequence < kMaxDataSequence && payload->max_publish_delay >= 0us &&
+                        is_valid_clock_value(payload->max_publish_delay);
+  return is_valid ? payload : std::nullopt;
 }
 
 bool DataReceipt::has_number(uint64_t number) const {
@@ -132,15 +135,14 @@ void DataReceipt::record_number(uint64_t number) {
 
 std::optional<DataCatalog> parse_data_catalog(ByteSpan bytes) {
   std::optional<DataCatalog> catalog = decode_message<DataCatalog>(bytes);
-  if (!catalog || catalog->routes.size() > kMaxDataTrackCount) return std::nullopt;
+  if (!catalog || std::max(catalog->routes.size(), catalog->ended_routes.size()) > kMaxDataTrackCount ||
+      !std::ranges::all_of(catalog->routes, is_valid_route) ||
+      !std::ranges::all_of(catalog->ended_routes, is_valid_route))
+    return std::nullopt;
   const std::vector<std::string>& site_names = catalog->unreachable_site_names;
   const auto is_invalid = [](const std::string& name) { return !name.empty() && !is_valid_name(name); };
   if (site_names.size() > kMaxUnreachableSiteCount || std::ranges::any_of(site_names, is_invalid)) return std::nullopt;
   for (DataRoute& route : catalog->routes) {
-    if (route.descriptor.find_error() || !is_valid_clock_error(route.delay) || route.path.size() > kMaxDataHopCount ||
-        !is_valid_clock_error(route.backup_delay) || route.backup_path.size() > kMaxDataHopCount) {
-      return std::nullopt;
-    }
     if (route.state > DataTrackState::kOffAir) route.state = DataTrackState::kUnreachable;
   }
   return catalog;

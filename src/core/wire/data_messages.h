@@ -16,6 +16,7 @@ namespace viewcast {
 
 inline constexpr size_t kMaxDataTrackCount = 256;  // In a space.
 inline constexpr size_t kMaxDataTracksPerSite = 16;
+inline constexpr size_t kMaxEndedEpochCount = 32;  // Of a track, in a catalog.
 inline constexpr size_t kMaxUnreachableSiteCount = 256;
 inline constexpr size_t kMaxDataHopCount = 6;
 inline constexpr size_t kMaxDataMessageSize = 8192;
@@ -27,8 +28,8 @@ inline constexpr uint32_t kMaxDataBitsPerSecond = 2'000'000;
 inline constexpr uint32_t kMaxDataMessagesPerSecond = 500;
 
 constexpr bool is_data_topic(Topic topic) {
-  return (topic >= Topic::kDataPacket && topic <= Topic::kDancerPositions) || topic == Topic::kDataRepairRequest ||
-         topic == Topic::kDataRepair;
+  return (topic >= Topic::kDataPacket && topic <= Topic::kDancerPositions) ||
+         (topic >= Topic::kDataRepairRequest && topic <= Topic::kDataReplica);
 }
 
 struct DataTrackId {
@@ -129,10 +130,23 @@ std::vector<DataPacket> split_data_message(const DataPacket& header, ByteSpan pa
 // silence from loss. It is a packet with sequence number 0. A publisher sends at most one in this interval, in addition
 // to its declared rates.
 inline constexpr Duration kIdleReportInterval = 500ms;
+// A running publisher sends a message or an idle report more often.
+inline constexpr Duration kIdleReportTimeout = 2 * kIdleReportInterval;
+
+struct IdleReportPayload {
+  static constexpr bool kIsCompact = true;
+
+  uint64_t last_sequence = 0;
+  // Each later message is captured less than this long before the report.
+  Duration max_publish_delay{};
+
+  static auto tie_fields(auto& self) { return std::tie(self.last_sequence, self.max_publish_delay); }
+};
+
 // The caller sets the track, epoch, packet number and times.
-DataPacket make_idle_report(uint64_t last_sequence);
-// The last sequence number; empty if `packet` is not an idle report.
-std::optional<uint64_t> parse_idle_report(const DataPacket& packet);
+DataPacket make_idle_report(uint64_t last_sequence, Duration max_publish_delay = {});
+// Empty if `packet` is not an idle report.
+std::optional<IdleReportPayload> parse_idle_report(const DataPacket& packet);
 
 // The capture time and error of a packet from `peer`, on the clock of the Transport's process.
 CaptureStamp translate_capture(const DataPacket& packet, const auto& transport, PeerId peer) {
@@ -194,17 +208,28 @@ enum class DataTrackState : uint8_t {
   kLossy,  // Set only by a subscriber, from the sequence numbers that it has received.
 };
 
+// An epoch whose publisher has exited, was replaced, or has stalled. In the last case it may continue later.
+struct EndedDataEpoch {
+  DataTrackDescriptor descriptor;
+  uint64_t last_sequence = 0;
+
+  [[nodiscard]] bool is_valid() const { return !descriptor.find_error() && last_sequence < kMaxDataSequence; }
+  static auto tie_fields(auto& self) { return std::tie(self.descriptor, self.last_sequence); }
+};
+
 // How the sender gets a track, and whether the receiver can get it from the sender.
 struct DataRoute {
   DataTrackDescriptor descriptor;
   DataTrackState state = DataTrackState::kAvailable;
-  Duration delay{};                 // From the source's gateway to the sender.
-  std::vector<SiteId> path;         // The sites before the sender, the source first.
-  Duration backup_delay{};          // Of the sender's backup route; 0 without one.
-  std::vector<SiteId> backup_path;  // Empty unless the sender offers that route: see DataSubscriptions.
+  Duration delay{};                          // From the source's gateway to the sender.
+  std::vector<SiteId> path;                  // The sites before the sender, the source first.
+  Duration backup_delay{};                   // Of the sender's backup route; 0 without one.
+  std::vector<SiteId> backup_path;           // Empty unless the sender offers that route: see DataSubscriptions.
+  std::vector<EndedDataEpoch> ended_epochs;  // The oldest first; at most kMaxEndedEpochCount.
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.descriptor, self.state, self.delay, self.path, self.backup_delay, self.backup_path);
+    return std::tie(self.descriptor, self.state, self.delay, self.path, self.backup_delay, self.backup_path,
+                    self.ended_epochs);
   }
 };
 
@@ -215,8 +240,15 @@ struct DataCatalog {
   // To a viewer: the sites whose tracks the gateway cannot know, at most kMaxUnreachableSiteCount. An empty name
   // stands for the configured peers without one.
   std::vector<std::string> unreachable_site_names;
+  // Of the tracks that have only ended epochs. They carry no packets, and lead repair requests to the track's site.
+  std::vector<DataRoute> ended_routes;
 
-  static auto tie_fields(auto& self) { return std::tie(self.routes, self.unreachable_site_names); }
+  // Removes from both lists the routes for whose DataTrackId `predicate` holds.
+  void erase_tracks_if(const auto& predicate) {
+    for (std::vector<DataRoute>* list : {&routes, &ended_routes})
+      std::erase_if(*list, [&](const DataRoute& route) { return predicate(route.descriptor.get_id()); });
+  }
+  static auto tie_fields(auto& self) { return std::tie(self.routes, self.unreachable_site_names, self.ended_routes); }
 };
 
 // Empty if the catalog is malformed or breaks a limit.

@@ -41,7 +41,8 @@ std::optional<DataRepair> parse_repair(ByteSpan bytes) {
   const bool is_valid_packet = packet && !gap && packet->is_valid() && packet->sequence > 0;
   const bool is_valid_gap = gap && !packet && is_valid_name(gap->track.name) &&
                             gap->first_sequence <= gap->end_sequence && gap->end_sequence <= kMaxDataSequence &&
-                            gap->first_sequence > 0 && gap->reason <= DataGapReason::kWithheld;
+                            gap->first_sequence > 0 && gap->reason <= DataGapReason::kWithheld &&
+                            is_valid_clock_value(gap->min_age);
   return is_valid_packet || is_valid_gap ? repair : std::nullopt;
 }
 

@@ -2,7 +2,8 @@
 //
 // A request travels toward the publisher until a gateway's cache or the publisher's log answers it. Each gateway
 // appends the peer that sent the request to return_path, and removes that entry from each answer, so it keeps no state
-// for a request. Requests and answers may be lost; the subscriber then repeats its request.
+// for a request. If the publisher is gone, the request visits each gateway of its site. Requests and answers may be
+// lost; the subscriber then repeats its request.
 #pragma once
 
 #include "core/wire/data_messages.h"
@@ -33,11 +34,13 @@ struct DataRepairRequest {
   std::vector<MissingDataMessage> messages;  // In ascending order.
   std::vector<PeerId> return_path;
   bool is_from_outside = false;  // Set by each gateway: the requester may get no private message.
+  // The gateways of the track's site that lack both the publisher and the messages. Bit N stands for gateway_index N.
+  uint8_t visited_gateway_mask = 0;
 
   [[nodiscard]] bool is_answered() const { return !subscription_age && messages.empty(); }
   static auto tie_fields(auto& self) {
     return std::tie(self.track, self.epoch, self.subscription_age, self.messages, self.return_path,
-                    self.is_from_outside);
+                    self.is_from_outside, self.visited_gateway_mask);
   }
 };
 
@@ -72,6 +75,31 @@ struct DataRepair {
   [[nodiscard]] const DataTrackId& get_track() const { return packet ? packet->track : gap.value().track; }
   [[nodiscard]] uint32_t get_epoch() const { return packet ? packet->epoch : gap.value().epoch; }
   static auto tie_fields(auto& self) { return std::tie(self.return_path, self.packet, self.gap); }
+};
+
+// An entry of a gateway's DataEpochTable.
+struct DataEpochEntry {
+  // Without end_time the epoch still has packets, and both sequence numbers are 0.
+  EndedDataEpoch epoch;
+  uint64_t last_private_sequence = 0;
+  std::optional<TimePoint> end_time;
+
+  static auto tie_fields(auto& self) { return std::tie(self.epoch, self.last_private_sequence, self.end_time); }
+};
+
+// What a gateway's siblings need to serve the site's tracks after its crash.
+struct DataReplica {
+  static constexpr bool kIsCompact = true;
+
+  std::vector<DataEpochEntry> epochs;
+  // The packets of pages' commands that some sibling has not acknowledged, and the count of all so far.
+  std::vector<DataPacket> command_packets;
+  uint64_t command_packet_count = 0;
+  uint64_t acknowledged_packet_count = 0;  // The command_packet_count of the receiver's newest replica here.
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.epochs, self.command_packets, self.command_packet_count, self.acknowledged_packet_count);
+  }
 };
 
 DataRepair make_gap_repair(const DataRepairRequest& request, uint64_t first_sequence, uint64_t end_sequence,

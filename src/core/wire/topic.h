@@ -67,6 +67,7 @@ enum class Topic : uint8_t {
   // Reliable subscriptions to data tracks (wire/data_repair_messages.h).
   kDataRepairRequest = 72,  // event, from a subscriber toward the publisher, hop by hop: DataRepairRequest
   kDataRepair = 73,         // event, back along the path of the request: DataRepair
+  kDataReplica = 74,        // state, between the gateways of one site: DataReplica
   // Between a popular source's Forest and its neighbours', in a ForestEnvelope.
   kAudiencePlan = 80,    // state: AudiencePlan
   kAudienceReport = 81,  // state: AudienceReport

@@ -43,12 +43,14 @@ void PublisherSocket::receive_message(ByteSpan message) {
   has_failed_ =
       !thread_.host.post_task([&gateway = thread_.gateway, session_id = session_id_, outbox = outbox_, notify = notify_,
                                request = std::move(*request), arrival_time = read_process_clock()](TimePoint now) {
-        std::string response = answer_request(now, gateway, session_id, request, arrival_time);
-        {
-          const std::scoped_lock lock(outbox->mutex);
-          outbox->responses.push_back(std::move(response));
-        }
-        notify();
+        gateway.get_data_tracks().wait_for_page_commands(
+            [outbox, notify, response = answer_request(now, gateway, session_id, request, arrival_time)] {
+              {
+                const std::scoped_lock lock(outbox->mutex);
+                outbox->responses.push_back(response);
+              }
+              notify();
+            });
       });
 }
 

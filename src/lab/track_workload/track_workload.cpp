@@ -1,6 +1,7 @@
 #include "lab/track_workload/track_workload.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "core/base/error.h"
@@ -24,7 +25,10 @@ class PublisherProgram final : public Program, Endpoint {
   Endpoint& get_endpoint() override { return *this; }
   Duration advance(Duration now) override {
     if (now < source_.start_time) return source_.start_time;
-    if (now >= source_.end_time) return now + 1h;
+    if (now >= source_.end_time) {
+      exit_process(now);
+      return now + 1h;
+    }
     if (now >= source_.pause_start_time && now < source_.pause_end_time) {
       capture_time_ = source_.pause_end_time;
       if (!source_.runs_during_pause) return capture_time_;
@@ -32,7 +36,8 @@ class PublisherProgram final : public Program, Endpoint {
     if (!endpoint_) create_endpoint(now);
     if (now >= capture_time_) publish_message(now);
     const TimePoint next_time = advance(environment_.clock.to_local_time(now));
-    return std::min(capture_time_, environment_.clock.to_true_time(next_time));
+    if (endpoint_->count_unacknowledged_messages() == 0) record_.acknowledged_count = record_.capture_times.size();
+    return std::min({capture_time_, source_.end_time, environment_.clock.to_true_time(next_time)});
   }
 
  private:
@@ -45,20 +50,31 @@ class PublisherProgram final : public Program, Endpoint {
 
   void create_endpoint(Duration now) {
     const viewcast_track_client_options options{
+        .format = source_.format.c_str(),
         .bits_per_second = static_cast<uint32_t>(source_.payload_size * 8 * source_.messages_per_second),
         .messages_per_second = source_.messages_per_second};
     endpoint_ = std::make_unique<TrackEndpoint>(make_client_host(environment_), options, nullptr);
     capture_time_ = std::max(now, 0us) + Duration(Random(environment_.seed).draw_index(get_period().count()));
+    if (source_.starts_with_message) capture_time_ = now;
+  }
+
+  void exit_process(Duration now) {
+    if (endpoint_ && source_.leaves_gateways) {
+      endpoint_->request_leave();
+      endpoint_->advance(environment_.clock.to_local_time(now));
+    }
+    endpoint_.reset();
   }
 
   void publish_message(Duration now) {
     capture_time_ += get_period();
     const ByteVector payload =
         source_.constant_payload.value_or(make_payload(record_.capture_times.size() + 1, source_.payload_size));
-    if (const auto error = endpoint_->publish_message(payload, endpoint_->get_api_time_us())) {
+    if (const auto error =
+            endpoint_->publish_message(payload, endpoint_->get_api_time_us() - source_.publish_delay.count())) {
       record_.last_error = error->message;
     } else {
-      record_.capture_times.push_back(now);
+      record_.capture_times.push_back(now - source_.publish_delay);
     }
   }
 
@@ -78,6 +94,7 @@ class SubscriberProgram final : public Program {
         end_time_(end_time),
         endpoint_(make_client_host(environment_), {}, nullptr) {
     set_patterns(patterns);
+    record_.start_time = environment_.clock.to_true_time(endpoint_.get_time());
   }
 
   Endpoint& get_endpoint() override { return endpoint_; }
@@ -87,6 +104,13 @@ class SubscriberProgram final : public Program {
     const TimePoint next_time = endpoint_.advance(local_now);
     DataSubscriber& subscriber = endpoint_.get_subscriber();
     while (const auto delivery = subscriber.poll_message(local_now)) record_delivery(now, *delivery);
+    for (const DataTrackId& track : std::views::keys(record_.ranges)) {
+      const TimePoint time = subscriber.get_progress(track).complete_time;
+      if (time == kDistantPast) continue;
+      const Duration true_time = environment_.clock.to_true_time(time);
+      Duration& complete_time = complete_times_.try_emplace(track, true_time).first->second;
+      complete_time = std::max(complete_time, true_time);
+    }
     record_.routes.clear();
     if (const auto& catalog = subscriber.get_catalog()) {
       for (const DataRoute& route : catalog->routes) record_.routes[route.descriptor.get_id()] = route;
@@ -106,8 +130,12 @@ class SubscriberProgram final : public Program {
 
   void record_delivery(Duration now, const DataDelivery& delivery) {
     const DataMessage& message = delivery.message;
-    if (message.is_gap()) return record_.gaps[delivery.descriptor.get_id()].push_back(message);
-    record_.deliveries[delivery.descriptor.get_id()].push_back(
+    const DataTrackId track = delivery.descriptor.get_id();
+    PolledRange& range = record_.ranges[track].emplace_back(
+        PolledRange{delivery.descriptor.format, message.sequence, message.get_end_sequence(), message.is_gap()});
+    if (complete_times_.contains(track)) range.previous_complete_time = complete_times_.at(track);
+    if (message.is_gap()) return record_.gaps[track].push_back(message);
+    record_.deliveries[track].push_back(
         {.time = now,
          .epoch = message.epoch,
          .sequence = message.sequence,
@@ -122,6 +150,7 @@ class SubscriberProgram final : public Program {
   SubscriberRecord& record_;
   Duration end_time_;
   TrackEndpoint endpoint_;
+  std::map<DataTrackId, Duration> complete_times_;
 };
 
 }  // namespace

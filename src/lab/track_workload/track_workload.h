@@ -22,11 +22,16 @@ struct TrackSource {
   Duration pause_end_time{};
   bool runs_during_pause = false;
   std::optional<ByteVector> constant_payload;  // Otherwise each is a function of its sequence.
+  Duration publish_delay{};                    // From the capture of each message.
+  bool starts_with_message = false;            // Otherwise the first message has a random phase.
+  bool leaves_gateways = false;                // At end_time. Otherwise it falls silent, as after a crash.
+  std::string format;
 };
 
 struct PublisherRecord {
   TrackSource source;
   std::vector<Duration> capture_times;  // By sequence, from 1.
+  size_t acknowledged_count = 0;        // Some gateway has acknowledged each message up to this sequence number.
   std::string last_error;
 };
 
@@ -40,11 +45,22 @@ struct TrackDelivery {
   bool is_late = false;
 };
 
+// The sequence numbers of one message or gap.
+struct PolledRange {
+  std::string format;
+  uint64_t first_sequence = 0;
+  uint64_t end_sequence = 0;  // Exclusive.
+  bool is_gap = false;
+  Duration previous_complete_time = Duration::min();  // The highest that the subscriber had stated before.
+};
+
 struct SubscriberRecord {
   size_t site_index = 0;
   DataDeliveryMode mode = DataDeliveryMode::kLive;
   std::map<DataTrackId, std::vector<TrackDelivery>> deliveries;
   std::map<DataTrackId, std::vector<DataMessage>> gaps;
+  std::map<DataTrackId, std::vector<PolledRange>> ranges;  // Of both, in the order of polling.
+  Duration start_time{};
   std::map<DataTrackId, DataRoute> routes;  // The newest catalog.
   // The last reading of the space's clock less the truth, and its stated bound.
   std::optional<std::pair<Duration, Duration>> clock_deviation;

@@ -101,6 +101,7 @@ std::optional<std::string> TrackPublisher::queue_message(TimePoint now, ByteSpan
                        descriptor.messages_per_second);
   }
   ++last_sequence_;
+  publish_delay_ = std::max(now - capture_time, 0us);
   if (is_late) {
     ++expired_message_count_;
   } else {
@@ -158,7 +159,7 @@ TimePoint TrackPublisher::send_packets(TimePoint now) {
 TimePoint TrackPublisher::queue_idle_report(TimePoint now) {
   if (now < idle_report_time_) return idle_report_time_;
   idle_report_time_ = now + kIdleReportInterval;
-  DataPacket report = make_idle_report(last_sequence_);
+  DataPacket report = make_idle_report(last_sequence_, retention_time_ + publish_delay_);
   report.track = publication_.descriptor.get_id();
   if (find_grant(admitting_gateway_) == nullptr) return idle_report_time_;
   report.epoch = publication_.epoch;

@@ -75,6 +75,8 @@ class TrackPublisher {
   PeerId admitting_gateway_ = PeerId::kNone;  // The last one of record_admission.
   Duration retention_time_;  // Of packets_ and sent_packets_: the deadline, once a gateway has stated it.
   uint64_t last_sequence_ = 0;
+  // From the capture of the last message to its publication. Idle reports allow the next one a deadline more.
+  Duration publish_delay_{};
   uint64_t last_private_sequence_ = 0;
   uint64_t last_packet_number_ = 0;
   TimePoint idle_report_time_ = kDistantPast;  // Of the next one.

@@ -42,6 +42,17 @@ class PageTracksTest : public testing::Test {
     subscriber_->data_packets.clear();
     EXPECT_EQ(send_request(node, "page-view", payload_size).outcome, PageOutcome::kAccepted);
     network_.run_for(300ms);
+    return count_payload_bytes();
+  }
+
+  void request_first_message(const DataTrackDescriptor& descriptor) {
+    const DataRepairRequest request{.track = descriptor.get_id(), .epoch = descriptor.epoch, .messages = {{1}}};
+    subscriber_->transport.send_event(subscriber_->get_time(), subscriber_->gateway, Topic::kDataRepairRequest,
+                                      encode_message(request));
+    network_.run_for(300ms);
+  }
+
+  [[nodiscard]] size_t count_payload_bytes() const {
     size_t size = 0;
     for (const ByteVector& bytes : subscriber_->data_packets) {
       const DataPacket packet = parse_data_packet(bytes).value();
@@ -80,6 +91,54 @@ TEST_F(PageTracksTest, AMessageStaysInsideWhileTheSiteIsOffTheAir) {
   subscriber_->transport.send_event(subscriber_->get_time(), subscriber_->gateway, Topic::kDataRepairRequest,
                                     encode_message(request));
   network_.run_for(300ms);
+  EXPECT_EQ(parse_repair(subscriber_->messages.at(Topic::kDataRepair)).value().gap.value().reason,
+            DataGapReason::kWithheld);
+}
+
+TEST_F(PageTracksTest, AConfirmedCommandSurvivesTheGatewaysCrash) {
+  GatewayNode& node = *gateways_[0];
+  ASSERT_EQ(send_request(node, "page-take", 10).outcome, PageOutcome::kAccepted);
+  bool is_confirmed = false;
+  node.gateway.get_data_tracks().wait_for_page_commands([&is_confirmed] { is_confirmed = true; });
+  EXPECT_FALSE(is_confirmed);
+  for (int count = 0; count < 200 && !is_confirmed; ++count) network_.run_for(1ms);
+  ASSERT_TRUE(is_confirmed);
+  network_.kill_node(node);
+  network_.run_for(8s);
+
+  const std::vector<DataRoute> routes =
+      subscriber_->find_message<DataCatalog>(Topic::kDataCatalog).value().ended_routes;
+  ASSERT_EQ(routes.size(), 1);
+  const auto& [descriptor, last_sequence] = routes[0].ended_epochs.at(0);
+  EXPECT_EQ(descriptor.name, "page-take");
+  EXPECT_EQ(last_sequence, 1);
+  subscriber_->data_packets.clear();
+  request_first_message(descriptor);
+  EXPECT_EQ(count_payload_bytes(), 10);
+}
+
+TEST_F(PageTracksTest, ACommandIsConfirmedWithoutASiblingThatHasCrashed) {
+  network_.kill_node(*gateways_[1]);
+  ASSERT_EQ(send_request(*gateways_[0], "page-take", 10).outcome, PageOutcome::kAccepted);
+  bool is_confirmed = false;
+  gateways_[0]->gateway.get_data_tracks().wait_for_page_commands([&is_confirmed] { is_confirmed = true; });
+  network_.run_for(1500ms);
+  EXPECT_TRUE(is_confirmed);
+}
+
+TEST_F(PageTracksTest, ATrackThatEndsOffTheAirYieldsAWithheldGapAfterALongOffPeriod) {
+  GatewayNode& node = *gateways_[0];
+  node.gateway.get_air_switch().apply_command(node.get_time(), /*is_off_air=*/true, {});
+  EXPECT_EQ(deliver_message(node), 0);
+  node.gateway.get_data_tracks().close_page_session(node.get_time(), 1);
+  network_.run_for(DataEpochTable::kRetentionTime + 1min);
+  node.gateway.get_air_switch().apply_command(node.get_time(), /*is_off_air=*/false, {});
+  network_.run_for(1s);
+
+  const DataCatalog catalog = subscriber_->find_message<DataCatalog>(Topic::kDataCatalog).value();
+  const EndedDataEpoch& epoch = catalog.ended_routes.at(0).ended_epochs.at(0);
+  EXPECT_EQ(epoch.last_sequence, 1);
+  request_first_message(epoch.descriptor);
   EXPECT_EQ(parse_repair(subscriber_->messages.at(Topic::kDataRepair)).value().gap.value().reason,
             DataGapReason::kWithheld);
 }

@@ -70,6 +70,12 @@ TEST(CaptureTimingTest, RemoteDeadlineNeedsAProofAndALocalOneNoReference) {
             kOrigin - 2ms);
 }
 
+TEST(CaptureTimingTest, IntervalContainsACaptureThatIsOlderThanTheLargestClockError) {
+  const CaptureTiming timing = make_timing({.time = -61s});
+  EXPECT_LE(timing.earliest_time, kOrigin - 61s);
+  EXPECT_GE(timing.latest_time, kOrigin - 61s);
+}
+
 TEST(CaptureTimingTest, StampFromTheFutureProvesNothing) {
   const CaptureTiming timing = make_timing({.time = 1s, .hop_bias = -1s});
   EXPECT_LT(timing.earliest_time, kOrigin - 59s);

@@ -1,6 +1,8 @@
 // Reliable subscriptions through production gateways and clients, in the simulator. Site b relays from a to c.
 #include <gmock/gmock.h>
 
+#include <utility>
+
 #include "lab/track_workload/track_workload.h"
 #include "system/system_test.h"
 
@@ -38,6 +40,25 @@ class ReliableTrackTest : public SystemTest {
     EXPECT_EQ(score.latencies.size(), score.published_count);
     EXPECT_TRUE(subscriber_->gaps.empty());
     return score.latencies.empty() ? 0us : score.latencies.back();
+  }
+
+  void remove_direct_link() { scenario_.links.erase(scenario_.links.begin() + 1); }
+
+  // The subscriber must have polled every message of `publishers`, in this order, and before a complete time passed it.
+  void expect_epochs(const SubscriberRecord& subscriber, const std::vector<const PublisherRecord*>& publishers) {
+    ASSERT_TRUE(subscriber.ranges.contains(workload_->get_track_id(*publisher_)));
+    const std::vector<PolledRange>& ranges = subscriber.ranges.at(workload_->get_track_id(*publisher_));
+    auto range = ranges.begin();
+    for (const PublisherRecord* publisher : publishers) {
+      ASSERT_FALSE(publisher->capture_times.empty());
+      for (size_t index = 0; index < publisher->capture_times.size(); ++index, ++range) {
+        ASSERT_NE(range, ranges.end()) << publisher->source.format << " lacks message " << index + 1;
+        ASSERT_EQ(std::tie(range->format, range->first_sequence), std::tuple(publisher->source.format, index + 1));
+        EXPECT_FALSE(range->is_gap);
+        EXPECT_LT(range->previous_complete_time, publisher->capture_times[index]);
+      }
+    }
+    EXPECT_EQ(range, ranges.end());
   }
 
   std::unique_ptr<TrackWorkload> workload_;
@@ -127,6 +148,88 @@ TEST_F(ReliableTrackTest, DeliversBothEpochsOfAPublisherThatRestartsInAPartition
 
   EXPECT_EQ(get_deliveries().size(), publisher_->capture_times.size() + successor.capture_times.size());
   EXPECT_TRUE(subscriber_->gaps.empty());
+}
+
+TEST_F(ReliableTrackTest, FetchesTheOnlyMessageOfAPublisherThatExitsAtOnce) {
+  start_workload(8, {.messages_per_second = 1,
+                     .start_time = 2s,
+                     .end_time = 2100ms,
+                     .starts_with_message = true,
+                     .leaves_gateways = true});
+  finish_scenario();
+
+  expect_epochs(*subscriber_, {publisher_});
+}
+
+TEST_F(ReliableTrackTest, ARelayedSiteFetchesTheLastMessagesOfAPublisherThatHasExited) {
+  remove_direct_link();
+  add_event(3, 8, scenario::Partition{{std::vector<size_t>{0, 1}, std::vector<size_t>{2}}});
+  start_workload(25, {.messages_per_second = 5, .start_time = 1s, .end_time = 6s, .leaves_gateways = true});
+  finish_scenario();
+
+  expect_epochs(*subscriber_, {publisher_});
+}
+
+TEST_F(ReliableTrackTest, DeliversInOrderThePublishersThatStartAndExitInAPartition) {
+  isolate_source(3, 8);
+  TrackSource source{.messages_per_second = 5, .start_time = 1s, .end_time = 4s, .format = "first"};
+  start_workload(25, source);
+  std::vector publishers{publisher_};
+  for (const Duration end_time : {6s, 8s, 20s}) {
+    source.start_time = std::exchange(source.end_time, end_time) + 300ms;
+    source.format += "-next";
+    publishers.push_back(&workload_->add_publisher(source));
+  }
+  finish_scenario();
+
+  expect_epochs(*subscriber_, publishers);
+}
+
+TEST_F(ReliableTrackTest, ANewSubscriptionCoversNoPublisherThatHasExited) {
+  start_workload(80, {.messages_per_second = 5, .start_time = 1s, .end_time = 3s, .format = "first"});
+  const PublisherRecord& successor =
+      workload_->add_publisher({.messages_per_second = 5, .start_time = 73s, .end_time = 76s, .format = "second"});
+  std::vector<const SubscriberRecord*> subscribers;
+  for (const Duration time : {6s, 70s}) {
+    simulation_->run_until(time);
+    subscribers.push_back(&workload_->add_reliable_subscriber(2));
+  }
+  finish_scenario();
+
+  for (const SubscriberRecord* subscriber : subscribers) expect_epochs(*subscriber, {&successor});
+}
+
+TEST_F(ReliableTrackTest, ReportsAsLostThePublisherOfAPartitionThatOutlastsTheLogs) {
+  isolate_source(1, 70);
+  start_workload(90, {.messages_per_second = 5, .start_time = 3s, .end_time = 5s});
+  finish_scenario();
+
+  EXPECT_THAT(subscriber_->ranges.at(workload_->get_track_id(*publisher_)),
+              testing::ElementsAre(testing::FieldsAre("", 1, publisher_->capture_times.size() + 1, true, testing::_)));
+}
+
+// The gateway that missed the first publisher is the active one when the partition ends.
+TEST_F(ReliableTrackTest, FetchesFromTheSiblingWhatTheActiveGatewayLacks) {
+  isolate_source(1, 14);
+  add_event(2, 5, scenario::GatewayFault{.site_index = 0, .gateway_index = 0});
+  add_event(10, 1, scenario::GatewayFault{.site_index = 0, .gateway_index = 1, .signal = scenario::Signal::kStop});
+  start_workload(30, {.messages_per_second = 5, .start_time = 3s, .end_time = 5s, .format = "first"});
+  const PublisherRecord& successor =
+      workload_->add_publisher({.messages_per_second = 5, .start_time = 13s, .end_time = 25s, .format = "second"});
+  simulation_->run_until(15s);
+  ASSERT_EQ(simulation_->find_active_gateway(0), simulation_->find_gateway(0, 0));
+  ASSERT_FALSE(simulation_->find_gateway(0, 1)->is_active());
+  finish_scenario();
+
+  expect_epochs(*subscriber_, {publisher_, &successor});
+}
+
+TEST_F(ReliableTrackTest, TheCompleteTimePassesNoCaptureThatIsPublishedLater) {
+  start_workload(20, {.messages_per_second = 1, .start_time = 1s, .end_time = 15s, .publish_delay = 280ms});
+  finish_scenario();
+
+  expect_epochs(*subscriber_, {publisher_});
+  EXPECT_GT(subscriber_->ranges.at(workload_->get_track_id(*publisher_)).back().previous_complete_time, 12s);
 }
 
 TEST_F(ReliableTrackTest, ALiveSubscriberListsATrackAsLossyForTwoSecondsAfterALoss) {
