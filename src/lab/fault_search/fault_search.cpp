@@ -7,6 +7,7 @@
 
 #include "lab/fault_search/child_process.h"
 #include "lab/fault_search/schedule_generator.h"
+#include "lab/fault_search/track_schedule.h"
 #include "lab/scenario/scenario_file.h"
 #include "platform/files/write_file.h"
 
@@ -45,6 +46,7 @@ Verdict check_seed(const SearchOptions& options, uint64_t seed) {
 scenario::Scenario make_schedule(const SearchOptions& options, uint64_t seed) {
   if (options.has_lasting_faults) return generate_lasting_schedule(seed);
   if (options.has_audience) return generate_audience_schedule(seed);
+  if (options.has_tracks) return generate_track_schedule(seed);
   return options.base ? generate_schedule(seed, *options.base) : generate_schedule(seed);
 }
 

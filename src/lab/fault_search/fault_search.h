@@ -16,6 +16,7 @@ struct SearchOptions {
   std::optional<scenario::Scenario> base;  // Takes the place of the drawn topologies and views.
   bool has_lasting_faults = false;         // Selects generate_lasting_schedule, which takes no base.
   bool has_audience = false;               // Selects generate_audience_schedule, which takes none either.
+  bool has_tracks = false;                 // Selects generate_track_schedule, which takes none either.
   // If not empty, each failing schedule is written there under its name, such as schedule_SEED.json.
   std::filesystem::path output_directory;
   bool shrinks_failures = false;  // Before writing them.

@@ -20,6 +20,7 @@
 #include "lab/fault_search/recovery_checks.h"
 #include "lab/fault_search/rule_severity.h"
 #include "lab/fault_search/schedule_generator.h"
+#include "lab/fault_search/track_schedule.h"
 
 namespace viewcast::fault_search {
 namespace {
@@ -177,6 +178,7 @@ Verdict describe_worst_violation(const checker::Report& report) {
 }
 
 Verdict check_schedule(const scenario::Scenario& schedule) {
+  if (is_track_schedule(schedule)) return check_track_schedule(schedule);
   const double min_duration_s = to_seconds(kRecoveryTime + kMeasurementTime + kDrainTime);
   if (schedule.duration_s < min_duration_s) {
     throw InputError(fmt::format("{}: duration_s is {}, expected at least {} for a fault schedule", schedule.name,

@@ -109,6 +109,10 @@ const CommandRegistration kSearchRegistration([](CLI::App& application) {
   command.add_flag("--audience", options.has_audience, "Draw spaces with edges and spectators")
       ->excludes(base)
       ->excludes("--lasting");
+  command.add_flag("--tracks", options.has_tracks, "Draw reliable subscribers, short-lived publishers and partitions")
+      ->excludes(base)
+      ->excludes("--lasting")
+      ->excludes("--audience");
   command.add_option("--replay", arguments->schedule_paths, "Check these schedule files instead of searching");
   command.add_option("--export", arguments->exported_seed,
                      "Print this seed's schedule as a scenario instead of searching");

@@ -10,6 +10,7 @@
 #include "lab/fault_search/path_check.h"
 #include "lab/fault_search/schedule_generator.h"
 #include "lab/fault_search/soak.h"
+#include "lab/fault_search/track_schedule.h"
 #include "lab/scenario/scenario_builder.h"
 #include "lab/scenario/scenario_file.h"
 
@@ -62,6 +63,15 @@ TEST(ScheduleGenerator, AudienceSchedulesAreValidScenariosWithEdgeFaults) {
 TEST(ScheduleCheck, TheFirstAudienceSchedulesPass) {
   for (uint64_t seed = 1; seed <= 12; ++seed) {
     const Verdict verdict = check_schedule(generate_audience_schedule(seed));
+    EXPECT_EQ(verdict.failure_kind, "") << "seed " << seed << ": " << verdict.detail;
+  }
+}
+
+TEST(ScheduleCheck, TheFirstTrackSchedulesPassAfterTheyAreStored) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    std::vector<std::string> warnings;
+    const Verdict verdict =
+        check_schedule(scenario::parse_scenario(format_scenario(generate_track_schedule(seed)), "schedule", warnings));
     EXPECT_EQ(verdict.failure_kind, "") << "seed " << seed << ": " << verdict.detail;
   }
 }
