@@ -1,7 +1,6 @@
 #include "core/edge/data_relay.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "core/wire/codec.h"
 
@@ -9,12 +8,6 @@ namespace viewcast {
 namespace {
 
 constexpr size_t kMaxEpochCount = 4 * kMaxDataTrackCount;
-
-std::vector<DataTrackId> list_first_tracks(const std::set<DataTrackId>& tracks) {
-  std::vector<DataTrackId> list(tracks.begin(), tracks.end());
-  list.resize(std::min(list.size(), kMaxDataTrackCount));
-  return list;
-}
 
 }  // namespace
 
@@ -32,15 +25,14 @@ bool DataRelay::receive_child_request(PeerId child, ByteSpan bytes) {
 }
 
 DataRequest DataRelay::make_request(const AudienceDemand& viewers) const {
-  ChildRequest sum;
-  for (const DataTrackId& track : std::views::keys(viewers.data_tracks)) sum.tracks.insert(track);
-  for (const DataTrackId& pattern : std::views::keys(viewers.data_patterns)) sum.patterns.insert(pattern);
+  SharedDataRequest::RequestCounts tracks = viewers.data_tracks;
+  SharedDataRequest::RequestCounts patterns = viewers.data_patterns;
   for (const auto& [child, request] : children_) {
     if (!feed_.is_fed(child)) continue;
-    sum.tracks.insert(request.tracks.begin(), request.tracks.end());
-    sum.patterns.insert(request.patterns.begin(), request.patterns.end());
+    for (const DataTrackId& track : request.tracks) ++tracks[track];
+    for (const DataTrackId& pattern : request.patterns) ++patterns[pattern];
   }
-  return {.tracks = list_first_tracks(sum.tracks), .patterns = list_first_tracks(sum.patterns)};
+  return shared_request_.make_request(tracks, patterns);
 }
 
 CaptureStamp DataRelay::translate_packet(PeerId parent, DataPacket& packet) const {

@@ -8,6 +8,7 @@
 #include "core/edge_feed/edge_feed.h"
 #include "core/last_hop/last_hop_messages.h"
 #include "core/session/replay_window.h"
+#include "core/wire/shared_data_request.h"
 
 namespace viewcast {
 
@@ -20,7 +21,8 @@ class DataRelay {
   // Returns false if the message is malformed.
   bool receive_child_request(PeerId child, ByteSpan bytes);
   void remove_child(PeerId child) { children_.erase(child); }
-  // At most kMaxDataTrackCount tracks, and as many patterns.
+  // These two are as in SharedDataRequest.
+  bool update_catalog(ByteSpan bytes) { return shared_request_.update_catalog(bytes); }
   [[nodiscard]] DataRequest make_request(const AudienceDemand& viewers) const;
 
   // These two send to the children, and return what the LastHops get. A duplicate gives nothing.
@@ -46,6 +48,7 @@ class DataRelay {
   const EdgeFeed& feed_;
   uint32_t clock_id_;
   std::map<PeerId, ChildRequest> children_;
+  SharedDataRequest shared_request_;
   std::map<std::pair<DataTrackId, uint32_t>, Epoch> epochs_;
 };
 

@@ -238,7 +238,10 @@ void Edge::Implementation::request_keyframe(TimePoint now, const KeyframeRequest
 }
 
 void Edge::Implementation::publish_input(TimePoint now, LastHopInput input) {
-  if (const auto* state = std::get_if<UpstreamState>(&input)) send_child_state(now, state->topic, state->value);
+  if (const auto* state = std::get_if<UpstreamState>(&input)) {
+    send_child_state(now, state->topic, state->value);
+    if (state->topic == Topic::kDataCatalog) are_requests_stale_ |= data_.update_catalog(state->value);
+  }
   if (const auto* clock = std::get_if<UpstreamClock>(&input))
     send_child_state(now, Topic::kTimeReference, clock->gateway_clock);
   if (std::holds_alternative<UpstreamStatuses>(input)) feed_.mark_statuses_changed();

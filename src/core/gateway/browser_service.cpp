@@ -30,17 +30,6 @@ uint8_t count_layers(const auto& values) {
   return static_cast<uint8_t>(std::ranges::count_if(values, [](auto value) { return value > 0; }));
 }
 
-std::vector<DataTrackId> list_tracks(const std::map<DataTrackId, int32_t>& counts) {
-  std::vector<std::pair<int32_t, DataTrackId>> ranked;
-  ranked.reserve(counts.size());
-  for (const auto& [track, count] : counts) ranked.emplace_back(-count, track);
-  if (ranked.size() > kMaxDataTrackCount) std::ranges::sort(ranked);
-  std::vector<DataTrackId> tracks;
-  for (size_t index = 0; index < std::min(ranked.size(), kMaxDataTrackCount); ++index)
-    tracks.push_back(std::move(ranked[index].second));
-  return tracks;
-}
-
 ViewerStatus make_viewer_status(const SessionStatus& session, SyncScope default_scope) {
   ViewerStatus status{.viewer_name = session.config.viewer_name,
                       .address = session.config.address,
@@ -79,6 +68,7 @@ void BrowserService::receive_message(PeerId peer, Topic topic, ByteSpan message)
   const bool is_inside = peer == kInsidePeer;
   if (topic == Topic::kDancerPositions || topic == Topic::kDataCatalog) {
     sink_->send_input(UpstreamState{topic, {message.begin(), message.end()}, is_inside});
+    if (topic == Topic::kDataCatalog && is_inside) is_data_request_stale_ |= shared_request_.update_catalog(message);
   } else if (topic == Topic::kDataRepair) {
     if (std::optional<DataRepair> repair = parse_repair(message)) receive_repair(std::move(*repair));
   } else if (!is_inside) {
@@ -173,7 +163,7 @@ void BrowserService::send_requests(TimePoint now) {
   }
   has_requested_catalog_ |= demand_.catalog_count > 0;
   if (!has_requested_catalog_) return;
-  const DataRequest request{.tracks = list_tracks(demand_.data_tracks), .patterns = list_tracks(demand_.data_patterns)};
+  const DataRequest request = shared_request_.make_request(demand_.data_tracks, demand_.data_patterns);
   handle_message_(now, kInsidePeer, Topic::kDataRequest, encode_message(request));
   handle_message_(now, kOutsidePeer, Topic::kDataRequest, encode_message(DataRequest{}));
 }
@@ -258,6 +248,7 @@ void BrowserService::update_last_hop(TimePoint now, Duration heartbeat_interval)
     for (const auto& [stream, audience] : demand_.streams) changed_streams_.insert(stream);
   }
   if (is_serving) send_statuses(now);
+  if (std::exchange(is_data_request_stale_, false)) send_requests(now);
   // A draining gateway forwards the frames in flight.
   if (are_subscriptions_stale_ && !context_.is_draining) update_subscriptions(now);
   for (const KeyframeRequest& request : std::exchange(keyframe_requests_, {}))

@@ -10,6 +10,7 @@
 
 #include "core/gateway/viewer_service.h"
 #include "core/last_hop/last_hop.h"
+#include "core/wire/shared_data_request.h"
 
 namespace viewcast {
 
@@ -83,6 +84,8 @@ class BrowserService final : InProcessPeers {
   bool are_subscriptions_stale_ = false;
   bool has_requested_layout_ = false;
   bool has_requested_catalog_ = false;
+  SharedDataRequest shared_request_;
+  bool is_data_request_stale_ = false;
   uint64_t served_term_ = 0;                  // The gateway's term plus 1 while it serves browsers, and otherwise 0.
   std::map<StreamId, uint8_t> layer_counts_;  // That the LastHop is sent.
   std::vector<KeyframeRequest> keyframe_requests_;  // They wait for the subscriptions of the same report.

@@ -6,6 +6,9 @@
 namespace viewcast {
 namespace {
 
+// Several idle reports.
+constexpr Duration kEndedTrackTimeout = 3 * kIdleReportTimeout;
+
 BitRate measure_wire_rate(const PacketLog& packets, TimePoint now) {
   constexpr Duration kMinDuration = 100ms;
   if (packets.get_entries().empty()) return {};
@@ -46,6 +49,7 @@ StreamSource* SourceTable::add_frame(TimePoint now, const SharedFramePointer& fr
 
 bool SourceTable::add_packet(TimePoint now, DataSource& source, const SharedPacketPointer& packet) const {
   if (!clock || packet->stamp.clock_id != clock->clock_id) return false;
+  source.packet_time = now;
   source.packets.remove_entries_before(now - deadline);
   source.packets.add_entry({packet, packet->stamp.capture_time - packet->stamp.clock_error, now});
   return true;
@@ -63,6 +67,8 @@ void SourceTable::remove_expired_items(TimePoint now) {
   });
   for (auto& [id, track] : data_tracks) {
     track.packets.remove_entries_before(now - deadline);
+    // An ended track must not count against the limit of tracks of a session with a pattern.
+    if (now > track.packet_time + kEndedTrackTimeout) track.has_had_packet = false;
     track.wire_rate = measure_wire_rate(track.packets, now);
   }
   std::erase_if(data_tracks, [](const auto& entry) {

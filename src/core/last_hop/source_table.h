@@ -84,8 +84,9 @@ struct StreamSource {
 struct DataSource {
   PacketLog packets;
   std::vector<ViewerSession*> listeners;
-  BitRate wire_rate;  // Of the recent packets, if each is a message.
-  bool has_had_packet = false;
+  BitRate wire_rate;                     // Of the recent packets, if each is a message.
+  bool has_had_packet = false;           // Lately. Patterns match only such a track.
+  TimePoint packet_time = kDistantPast;  // Of the newest arrival.
 };
 
 // One value for every session, or for those inside.
