@@ -7,5 +7,5 @@
   a gateway or an edge put the value up to 0.4 s into the future.
 - **Cause:** `DataReliableBuffer` takes the value from the estimated capture times of messages and idle reports, and not
   from their earliest possible times.
-- **Fix:** Open.
-- **Test:** The case `complete_time_ignores_clock_error`.
+- **Fix:** It takes the earliest possible times.
+- **Test:** `DataReliableBufferTest.TheCompleteTimePrecedesTheEarliestPossibleCapture`.

@@ -7,5 +7,5 @@
   listed as `unreachable`, with `pending_message_count` 0. A track in the state `bandwidth` gave the same result.
 - **Cause:** By reading, `DataTrackService::forward_packet` sends subscribers no late packet or idle report, and only
   those create the `DataReliableBuffer` that sends requests.
-- **Fix:** Open.
-- **Test:** The case `reliable_subscriber_on_slow_route_gets_nothing`.
+- **Fix:** The catalog creates the buffer. While the route carries no live packets, the buffer keeps requesting the next messages.
+- **Test:** `ReliableTrackTest.FetchesEveryMessageOverARouteThatMissesTheDeadline`.

@@ -6,5 +6,5 @@
   later cut of 2 s cost a reliable subscriber 98 messages, reported as `lost`, although the publisher had them all.
 - **Cause:** By reading, `answer_for_replaced_publisher` answers the silent epoch's request with a gap up to
   `kMaxDataSequence`. `DataReliableBuffer` keeps that gap for good, so it never requests a message of that epoch again.
-- **Fix:** Open.
-- **Test:** The case `returned_publisher_is_never_repaired`.
+- **Fix:** A gap without an end covers only the messages that the subscriber knows of.
+- **Test:** `ReliableTrackTest.RepairsAPublisherThatContinuesAfterAnotherOneHasRun`.

@@ -51,6 +51,15 @@ void DataReliableBuffer::receive_idle_report(TimePoint now, const IdleReport& re
   release_messages(now);
 }
 
+void DataReliableBuffer::record_listing(TimePoint now, bool has_live_route) {
+  has_live_route_ = has_live_route;
+  final_end_sequence_ = 0;
+  expiry_time_ = kNever;
+  if (request_time_ != kNever) return;
+  arrival_time_ = now;
+  request_time_ = now + kDataReorderTimeout;
+}
+
 void DataReliableBuffer::receive_end(TimePoint now, uint64_t last_sequence) {
   record_arrival(now, last_sequence + 1, last_sequence);
   final_end_sequence_ = std::max(final_end_sequence_, last_sequence + 1);
@@ -86,8 +95,10 @@ void DataReliableBuffer::receive_gap(TimePoint now, const DataGap& gap) {
 void DataReliableBuffer::receive_start(TimePoint now, const DataGap& gap) {
   next_sequence_ = std::min(next_sequence_, gap.end_sequence);
   is_start_known_ = gap.end_sequence == 1 || gap.min_age >= now - subscription_time_;
-  if (is_start_known_) return;
+  end_sequence_ = std::max(end_sequence_, next_sequence_);
+  if (is_start_known_ || gap.min_age < min_doubling_age_) return;
   start_margin_ = std::min(2 * start_margin_, kDataLogDuration);
+  min_doubling_age_ = now - subscription_time_ + start_margin_;
   start_request_time_ = kDistantPast;
 }
 
@@ -129,7 +140,7 @@ void DataReliableBuffer::release_messages(TimePoint now) {
     released_byte_count_ += get_memory_size(*message);
     released_.emplace_back(now, std::move(*message));
   }
-  VIEWCAST_ASSERT(next_sequence_ <= end_sequence_);
+  VIEWCAST_ASSERT(!is_start_known_ || next_sequence_ <= end_sequence_);
   if (is_start_known_ && report_ && report_->last_sequence < end_sequence_ - get_pending_count())
     complete_time_ = std::max(complete_time_, report_->complete_time);
 }
@@ -150,7 +161,7 @@ DataMessage DataReliableBuffer::take_message(TimePoint now) {
 }
 
 uint64_t DataReliableBuffer::get_pending_count() const {
-  return end_sequence_ - (released_.empty() ? next_sequence_ : released_.front().second.sequence);
+  return end_sequence_ - (released_.empty() ? std::min(next_sequence_, end_sequence_) : released_.front().second.sequence);
 }
 
 std::vector<DataRepairRequest> DataReliableBuffer::poll_requests(TimePoint now, Duration retry_interval) {
@@ -174,7 +185,7 @@ std::vector<DataRepairRequest> DataReliableBuffer::poll_requests(TimePoint now, 
   std::vector<DataRepairRequest> requests;
   if (!is_start_known_ && poll_retry(start_request_time_))
     requests.emplace_back(empty_request).subscription_age = now - subscription_time_ + start_margin_;
-  const uint64_t end_sequence = end_sequence_ + (is_silent && !is_end_known() ? window_size_ : 0);
+  const uint64_t end_sequence = end_sequence_ + ((is_silent || !has_live_route_) && !is_end_known() ? window_size_ : 0);
   for (uint64_t sequence = next_sequence_; sequence < std::min(end_sequence, next_sequence_ + window_size_);
        ++sequence) {
     if (find_gap(sequence) != nullptr) continue;

@@ -5,11 +5,11 @@
 //
 // The buffer first asks which message is the subscription's first. It then requests each message that a later message,
 // an idle report or the epoch's last sequence number shows to be missing, and repeats the request until the message or
-// a DataGap arrives. The catalog states that number. If the epoch falls silent without one, as after a restart of all
-// gateways of its site, the buffer requests the messages after the newest, which a relay may have.
+// a DataGap arrives. The catalog states that number. Without one, the buffer also requests the messages after the
+// newest while the epoch is silent or its route carries no live packets, as one that misses the deadline does.
 //
-// The buffer expires after kDataLogDuration without a packet and without a listing as ended. Nobody then has the
-// missing messages, and they are released as lost. It continues with the next packet or listing.
+// The buffer expires after kDataLogDuration without a packet and without a listing. Nobody then has the missing
+// messages, and they are released as lost. It continues with the next packet or listing.
 #pragma once
 
 #include <deque>
@@ -29,7 +29,8 @@ class DataReliableBuffer {
   void receive_packet(TimePoint now, DataPacket packet, const CaptureTiming& timing);
   void receive_idle_report(TimePoint now, const IdleReport& report);
   void receive_gap(TimePoint now, const DataGap& gap);
-  // The catalog lists the epoch as ended, until the next call of record_unlisting.
+  // The catalog lists the epoch as running or as ended, until the next call of record_unlisting.
+  void record_listing(TimePoint now, bool has_live_route);
   void receive_end(TimePoint now, uint64_t last_sequence);
   void record_unlisting(TimePoint now);
 
@@ -45,6 +46,7 @@ class DataReliableBuffer {
   [[nodiscard]] uint32_t get_epoch() const { return descriptor_.epoch; }
   // Of the messages that are known to be published, and have not been taken.
   [[nodiscard]] uint64_t get_pending_count() const;
+  [[nodiscard]] bool is_start_known() const { return is_start_known_; }
   // Whether the subscription may cover messages that have not been released.
   [[nodiscard]] bool expects_messages() const { return request_time_ != kNever && !is_finished(); }
   // Every message that was captured up to this time has been taken. It is kDistantPast at first.
@@ -77,8 +79,10 @@ class DataReliableBuffer {
   TimePoint subscription_time_;
   uint64_t window_size_;  // Only this many messages from next_sequence_ on are requested.
 
+  bool has_live_route_ = true;
   bool is_start_known_ = false;
-  Duration start_margin_ = 10ms;  // Added to the subscription's age. It doubles with each answer that came too late.
+  Duration start_margin_ = 10ms;  // Added to the subscription's age. It doubles if an answer comes too late.
+  Duration min_doubling_age_{};  // An answer with a lower age is to a request from before the last doubling.
   // The first message that is not released. Until is_start_known_, the subscription may start earlier.
   uint64_t next_sequence_ = kMaxDataSequence;
   uint64_t end_sequence_ = 1;  // Follows the newest message that is known to be published.
@@ -91,7 +95,7 @@ class DataReliableBuffer {
   size_t released_byte_count_ = 0;
 
   std::optional<IdleReport> report_;
-  TimePoint arrival_time_ = kDistantPast;  // Of the newest packet, idle report or listing as ended.
+  TimePoint arrival_time_ = kDistantPast;  // Of the newest packet, idle report or change of the listing.
   TimePoint expiry_time_ = kDistantPast;
   TimePoint request_time_ = kNever;
   TimePoint start_request_time_ = kDistantPast;

@@ -29,7 +29,10 @@ void DataReliableSubscription::record_unlisting(TimePoint now) {
 // Known epochs keep their order, because a relay's route may be older than one that has been seen.
 void DataReliableSubscription::record_route(TimePoint now, const DataRoute& route, bool is_running) {
   route_delay_ = route.delay;
-  if (is_running) running_epoch_ = route.descriptor.epoch;
+  if (is_running) {
+    running_epoch_ = route.descriptor.epoch;
+    get_buffer(route.descriptor).record_listing(now, route.state == DataTrackState::kAvailable || route.state == DataTrackState::kOffAir);
+  }
   auto successor = std::ranges::find(buffers_, route.descriptor.epoch, &DataReliableBuffer::get_epoch);
   for (const auto& [descriptor, last_sequence] : std::views::reverse(route.ended_epochs)) {
     const auto buffer = std::ranges::find(buffers_, descriptor.epoch, &DataReliableBuffer::get_epoch);
@@ -42,7 +45,8 @@ void DataReliableSubscription::record_route(TimePoint now, const DataRoute& rout
 size_t DataReliableSubscription::find_current_index() const {
   const auto is_current = [this](const DataReliableBuffer& buffer) {
     // A publisher that has continued after a stall may precede an epoch that ran meanwhile.
-    return buffer.get_pending_count() > 0 || (buffer.expects_messages() && buffer.get_epoch() != running_epoch_);
+    const bool is_up_to_date = buffer.get_epoch() == running_epoch_ && buffer.is_start_known();
+    return buffer.get_pending_count() > 0 || (buffer.expects_messages() && !is_up_to_date);
   };
   return static_cast<size_t>(std::ranges::find_if(buffers_, is_current) - buffers_.begin());
 }

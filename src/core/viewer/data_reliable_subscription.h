@@ -19,7 +19,7 @@ class DataReliableSubscription {
 
   explicit DataReliableSubscription(TimePoint start_time) : start_time_(start_time) {}
 
-  // Creates the buffer of a new epoch. The caller must pass it a packet or an idle report.
+  // Creates the buffer of a new epoch.
   DataReliableBuffer& get_buffer(const DataTrackDescriptor& descriptor);
   void receive_gap(TimePoint now, const DataGap& gap);
   // For each new catalog, call the first function, and then the second with each route of the track.

@@ -52,5 +52,22 @@ TEST(DataReliableBufferTest, FindsTheStartIfEveryRequestIsDelayed) {
   EXPECT_GE(sequence, kFirstCoveredSequence - 50);
 }
 
+TEST(DataReliableBufferTest, TheAnswersOfOneStallDoubleTheMarginOnce) {
+  DataReliableBuffer buffer({}, TimePoint(0s));
+  buffer.record_listing(TimePoint(0s), /*has_live_route=*/true);
+  const TimePoint now(5s);
+  for (Duration age = 300ms; age < 5s; age += 300ms)
+    buffer.receive_gap(now, {.first_sequence = 1, .end_sequence = 9, .reason = DataGapReason::kBeforeSubscription, .min_age = age});
+  EXPECT_EQ(buffer.poll_requests(now, 300ms).at(0).subscription_age, 5020ms);
+}
+
+TEST(DataReliableBufferTest, TheCompleteTimePrecedesTheEarliestPossibleCapture) {
+  DataReliableBuffer buffer({}, TimePoint(0s));
+  const TimePoint now(2s);
+  buffer.receive_packet(now, make_packet(1), {.capture_time = now - 20ms, .earliest_time = now - 120ms});
+  buffer.take_message(now);
+  EXPECT_EQ(buffer.get_complete_time(), now - 120ms - 1us);
+}
+
 }  // namespace
 }  // namespace viewcast

@@ -224,6 +224,25 @@ TEST_F(ReliableTrackTest, FetchesFromTheSiblingWhatTheActiveGatewayLacks) {
   expect_epochs(*subscriber_, {publisher_, &successor});
 }
 
+TEST_F(ReliableTrackTest, FetchesEveryMessageOverARouteThatMissesTheDeadline) {
+  remove_direct_link();
+  for (scenario::Link& link : scenario_.links) link.settings.delay_ms = 170;
+  start_workload(20);
+  finish_scenario();
+
+  EXPECT_LT(expect_every_message(17s), 6s);
+}
+
+TEST_F(ReliableTrackTest, RepairsAPublisherThatContinuesAfterAnotherOneHasRun) {
+  isolate_source(16, 2);
+  start_workload(25, {.end_time = 23s, .pause_start_time = 2s, .pause_end_time = 13s, .format = "first"});
+  const PublisherRecord& second = workload_->add_publisher({.start_time = 5s, .end_time = 9s, .format = "second"});
+  finish_scenario();
+
+  EXPECT_TRUE(subscriber_->gaps.empty());
+  EXPECT_EQ(get_deliveries().size(), publisher_->capture_times.size() + second.capture_times.size());
+}
+
 TEST_F(ReliableTrackTest, TheCompleteTimePassesNoCaptureThatIsPublishedLater) {
   start_workload(20, {.messages_per_second = 1, .start_time = 1s, .end_time = 15s, .publish_delay = 280ms});
   finish_scenario();
