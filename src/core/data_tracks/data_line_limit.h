@@ -22,14 +22,16 @@ class DataLineLimit {
   // Longer than a short outage and a track's permitted burst. An estimate that is only stale has risen by then.
   static constexpr Duration kMinOverloadDuration = 2s;
 
-  void update_limit(TimePoint now, BitRate first_copy_rate, BitRate capacity) {
+  // With is_full, other evidence shows that the estimate is too high, so first copies overload a share that cannot hold
+  // their usual number of copies.
+  void update_limit(TimePoint now, BitRate first_copy_rate, BitRate capacity, bool is_full = false) {
     share_ = capacity * kDataLineShare;
     if (share_ <= limit_ || overload_rate_ <= BitRate() || now >= rise_start_time_ + kMinRiseDuration) {
       limit_ = share_;
       rise_start_time_ = now;
     }
     const Duration interval = std::min<Duration>(now - std::exchange(update_time_, now), kMinOverloadDuration / 4);
-    if (first_copy_rate > share_) {
+    if (first_copy_rate * (is_full ? kMinDataCopyCount : 1) > share_) {
       if (overload_duration_ == 0us || (!get_limit() && share_ > reference_share_ * kMinRecoveryRatio)) {
         reference_share_ = share_;
         overload_duration_ = {};

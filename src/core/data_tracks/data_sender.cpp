@@ -49,13 +49,14 @@ void DataSender::Line::update_limit(TimePoint now, const PathStatus& path, BitRa
   // An excess without a queue or a loss shows only that the estimate is stale.
   if (std::exchange(lost_packet_count, path.lost_packet_count) < path.lost_packet_count || hop.has_queue())
     congestion_time = now;
-  const bool is_congested = now < congestion_time + (DataLineLimit::kMinOverloadDuration / 2);
-  limit.update_limit(now, is_congested ? hop.get_first_copy_rate(now) : BitRate(), capacity);
+  limit.update_limit(now, is_congested(now) ? hop.get_first_copy_rate(now) : BitRate(), capacity);
 }
 
 void DataSender::update_rates(TimePoint now) {
   const BitRate uplink_capacity = context_.transport.get_site_seed().uplink_rate;
   BitRate first_copy_rate;
+  bool has_limited_link = false;
+  bool has_congested_link = false;  // Without a limit.
   for (auto& [site, link] : links_) {
     if (!context_.peers.contains(link.peers[0])) continue;
     const PathStatus path = context_.transport.get_path_status(link.peers[0]);
@@ -63,8 +64,11 @@ void DataSender::update_rates(TimePoint now) {
     link.hop.set_rates(std::min(capacity, uplink_capacity), allocator_.get_site_rate(site));
     link.update_limit(now, path, capacity);
     first_copy_rate += link.hop.get_first_copy_rate(now);
+    has_limited_link |= link.limit.get_limit().has_value();
+    has_congested_link |= !link.limit.get_limit() && link.is_congested(now);
   }
-  uplink_limit_.update_limit(now, first_copy_rate, uplink_capacity);
+  // Congestion that follows a refused track to a relay's link lies on the uplink, which both links share.
+  uplink_limit_.update_limit(now, first_copy_rate, uplink_capacity, has_limited_link && has_congested_link);
   for (const auto& [viewer, rate] : allocator_.get_viewer_rates()) {
     const BitRate capacity = context_.transport.get_path_status(viewer).seed.capacity;
     viewer_lines_[viewer].hop.set_rates(std::min(capacity, uplink_capacity), rate);

@@ -72,6 +72,9 @@ class DataSender {
     TimePoint congestion_time = kDistantPast;  // Of the last queue or loss.
 
     void update_limit(TimePoint now, const PathStatus& path, BitRate capacity);
+    [[nodiscard]] bool is_congested(TimePoint now) const {
+      return now < congestion_time + (DataLineLimit::kMinOverloadDuration / 2);
+    }
   };
   struct Link : Line {
     std::array<PeerId, 2> peers{};  // The active gateway, and a standby or else the same again.

@@ -161,7 +161,8 @@ DataMessage DataReliableBuffer::take_message(TimePoint now) {
 }
 
 uint64_t DataReliableBuffer::get_pending_count() const {
-  return end_sequence_ - (released_.empty() ? std::min(next_sequence_, end_sequence_) : released_.front().second.sequence);
+  return end_sequence_ -
+         (released_.empty() ? std::min(next_sequence_, end_sequence_) : released_.front().second.sequence);
 }
 
 std::vector<DataRepairRequest> DataReliableBuffer::poll_requests(TimePoint now, Duration retry_interval) {

@@ -82,7 +82,7 @@ class DataReliableBuffer {
   bool has_live_route_ = true;
   bool is_start_known_ = false;
   Duration start_margin_ = 10ms;  // Added to the subscription's age. It doubles if an answer comes too late.
-  Duration min_doubling_age_{};  // An answer with a lower age is to a request from before the last doubling.
+  Duration min_doubling_age_{};   // An answer with a lower age is to a request from before the last doubling.
   // The first message that is not released. Until is_start_known_, the subscription may start earlier.
   uint64_t next_sequence_ = kMaxDataSequence;
   uint64_t end_sequence_ = 1;  // Follows the newest message that is known to be published.

@@ -31,7 +31,8 @@ void DataReliableSubscription::record_route(TimePoint now, const DataRoute& rout
   route_delay_ = route.delay;
   if (is_running) {
     running_epoch_ = route.descriptor.epoch;
-    get_buffer(route.descriptor).record_listing(now, route.state == DataTrackState::kAvailable || route.state == DataTrackState::kOffAir);
+    get_buffer(route.descriptor)
+        .record_listing(now, route.state == DataTrackState::kAvailable || route.state == DataTrackState::kOffAir);
   }
   auto successor = std::ranges::find(buffers_, route.descriptor.epoch, &DataReliableBuffer::get_epoch);
   for (const auto& [descriptor, last_sequence] : std::views::reverse(route.ended_epochs)) {

@@ -57,7 +57,8 @@ TEST(DataReliableBufferTest, TheAnswersOfOneStallDoubleTheMarginOnce) {
   buffer.record_listing(TimePoint(0s), /*has_live_route=*/true);
   const TimePoint now(5s);
   for (Duration age = 300ms; age < 5s; age += 300ms)
-    buffer.receive_gap(now, {.first_sequence = 1, .end_sequence = 9, .reason = DataGapReason::kBeforeSubscription, .min_age = age});
+    buffer.receive_gap(
+        now, {.first_sequence = 1, .end_sequence = 9, .reason = DataGapReason::kBeforeSubscription, .min_age = age});
   EXPECT_EQ(buffer.poll_requests(now, 300ms).at(0).subscription_age, 5020ms);
 }
 
