@@ -31,4 +31,4 @@ def check_complete_time():
     return violation_count == 0, expected, f"{violation_count} of 100, by up to {max(excesses_us[200:])} us"
 
 
-run_case(check_complete_time, expected_failure="intermittent")
+run_case(check_complete_time)

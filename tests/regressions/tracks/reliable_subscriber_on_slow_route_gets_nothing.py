@@ -26,4 +26,4 @@ def check_messages():
     return len(remote_log.events) >= 100, "at least 100 messages or gaps", actual
 
 
-run_case(check_messages, expected_failure="intermittent")
+run_case(check_messages)

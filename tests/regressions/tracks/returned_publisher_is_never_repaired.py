@@ -36,4 +36,4 @@ def check_repair():
     return lost_count == 0, "no lost message", lost_count
 
 
-run_case(check_repair, expected_failure="intermittent")
+run_case(check_repair)
