@@ -203,6 +203,21 @@ void describe("a public show", () => {
     await page.close();
   });
 
+  void test("a replaced page stops until its spectator asks for the ticket again", async () => {
+    const [, link = ""] = createTicket();
+    const first = await openLink(link);
+    await waitForPicture(first, 0);
+    const second = await openLink(link);
+    await waitForText(first, "#notice", /opened on another device/);
+    await waitForPicture(second, 0);
+    await first.getByRole("button", { name: "Watch here" }).click();
+    await waitForText(second, "#notice", /opened on another device/);
+    await waitForPicture(first, 0);
+    assert.equal(await first.getByRole("button", { name: "Watch here" }).count(), 0);
+    await Promise.all([first.close(), second.close()]);
+    await waitUntil("the sessions have ended", async () => (await readBrowserMetric(0, "viewers")) === 0);
+  });
+
   void test("the package names a refused ticket's fault, and reports not_permitted after a revocation", async () => {
     const [id = "", link = ""] = createTicket();
     const ticket = link.replace(/.*#token=/, "");

@@ -163,6 +163,10 @@ bool VIEWCAST_EXPORT(hasEdges)() {
   return client->has_edges();
 }
 
+bool VIEWCAST_EXPORT(isReplaced)() {
+  return client->is_replaced();
+}
+
 // Null until a server has accepted the viewer.
 const char* VIEWCAST_EXPORT(getSiteName)() {
   return client->get_site_name().empty() ? nullptr : client->get_site_name().c_str();

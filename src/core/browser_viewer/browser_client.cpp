@@ -41,7 +41,8 @@ void BrowserClient::on_move_request(PeerId socket, const StreamHello& hello) {
   dialer_.record_move_request(receive_time_, socket, hello);
 }
 
-void BrowserClient::on_end(PeerId socket, const StreamHello& hello, SessionEndReason /*reason*/) {
+void BrowserClient::on_end(PeerId socket, const StreamHello& hello, SessionEndReason reason) {
+  if (reason == SessionEndReason::kReplaced) dialer_.stop_dialing();
   dialer_.record_refusal(socket, hello);
 }
 

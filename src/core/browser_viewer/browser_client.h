@@ -43,6 +43,8 @@ class BrowserClient final : BrowserSockets, SocketOpener {
   // Of the first server that accepted the client.
   [[nodiscard]] const std::string& get_site_name() const { return site_name_; }
   [[nodiscard]] bool has_edges() const { return dialer_.has_edges(); }
+  // Another viewer has taken over its ticket. It then closes its sockets, and opens none again.
+  [[nodiscard]] bool is_replaced() const { return dialer_.is_stopped(); }
 
  private:
   void send_message(PeerId socket, ByteSpan message) override { host_.send_message(socket, message); }

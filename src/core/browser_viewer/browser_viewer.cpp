@@ -76,7 +76,7 @@ BrowserViewer::Error BrowserViewer::receive_record(TimePoint now, PeerId socket,
   if (record.type == RecordType::kEnd && !record.content.empty()) {
     const SessionEndReason reason{record.content[0]};
     sockets_.on_end(socket, *session.hello, reason);
-    if (core_ && reason == SessionEndReason::kAccessEnded) {
+    if (core_ && (reason == SessionEndReason::kAccessEnded || reason == SessionEndReason::kReplaced)) {
       core_->set_access_denied(true);
     } else if (core_ && reason != SessionEndReason::kUpstreamLost) {
       const SiteId site = make_site_id(session.hello->site_name);

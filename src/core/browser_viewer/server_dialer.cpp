@@ -181,6 +181,10 @@ void ServerDialer::close_connection(TimePoint now, PeerId socket) {
 }
 
 TimePoint ServerDialer::advance(TimePoint now, GatewayAvailability availability) {
+  if (is_stopped_) {
+    while (!connections_.empty()) close_connection(now, connections_.back().socket);
+    return kNever;
+  }
   if (now > due_time_ + kMaxTimerDelay) {
     // Silence counts only while this page runs. Its timers may always be late, so that time is not forgiven whole.
     for (Connection& connection : connections_) connection.timeout_time += now - due_time_ - kMaxTimerDelay;

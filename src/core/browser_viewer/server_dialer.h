@@ -70,6 +70,8 @@ class ServerDialer {
   void record_failure(TimePoint now, PeerId socket, std::string error);
   // Replaces every connection.
   void record_suspension(TimePoint now);
+  // The next advance closes every connection, and none is opened again.
+  void stop_dialing() { is_stopped_ = true; }
 
   // Returns the time of the next call.
   TimePoint advance(TimePoint now, GatewayAvailability availability);
@@ -77,6 +79,7 @@ class ServerDialer {
   // One entry for each accepted connection, and one for each URL without any.
   [[nodiscard]] std::vector<DialedServer> list_servers() const;
   [[nodiscard]] bool has_edges() const { return has_edges_; }
+  [[nodiscard]] bool is_stopped() const { return is_stopped_; }
 
  private:
   struct Server {
@@ -130,6 +133,7 @@ class ServerDialer {
   uint32_t last_socket_ = 0;
   bool has_hello_ = false;
   bool has_edges_ = false;
+  bool is_stopped_ = false;
   TimePoint due_time_ = kNever;     // As advance last returned it.
   TimePoint active_time_ = kNever;  // When a gateway was last active, or the first one answered.
   TimePoint trial_time_ = kNever;

@@ -36,6 +36,8 @@ const char* format_end_reason(SessionEndReason reason) {
       return "the viewer's credential or ticket is no longer valid";
     case SessionEndReason::kProtocolError:
       return "the server could not read a message, or the viewer's clock has stood still";
+    case SessionEndReason::kReplaced:
+      return "the ticket is in use on another device";
   }
   return "the server has ended the session";
 }

@@ -48,6 +48,7 @@ enum class SessionEndReason : uint8_t {
   kUpstreamLost,
   kAccessEnded,
   kProtocolError,
+  kReplaced,  // A viewer that was opened later uses the ticket. This one must not redial.
 };
 
 // Such as "the server has no CPU time for another viewer".

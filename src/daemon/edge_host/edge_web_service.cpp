@@ -21,6 +21,16 @@ size_t count_usable_cores() {
   return static_cast<size_t>(CPU_COUNT(&cores));
 }
 
+WallTime read_precise_wall_time() {
+  return std::chrono::floor<WallTime::duration>(std::chrono::system_clock::now());
+}
+
+std::optional<SessionEndReason> find_end_reason(const TicketGate::Admission& admission) {
+  const SessionAccess access = admission.check_access(read_precise_wall_time());
+  if (access == SessionAccess::kValid) return std::nullopt;
+  return access == SessionAccess::kReplaced ? SessionEndReason::kReplaced : SessionEndReason::kAccessEnded;
+}
+
 }  // namespace
 
 class EdgeWebService::Worker final : public HttpApplication {
@@ -44,7 +54,7 @@ class EdgeWebService::Worker final : public HttpApplication {
     if (request.path == "/metrics") return {.content_type = kMetricsContentType, .body = format_edge_metrics(*report)};
     if (request.path == kViewerSocketPath) return explain_admission(request, refusal);
     // The query marks a request that was redirected before, so that full edges cannot form a redirection loop.
-    if (request.path == "/" && refusal && !request.has_query) {
+    if (request.path == "/" && refusal && !request.query) {
       if (const std::optional<std::string> url = service_.choose_other_edge(request)) {
         HttpResponse response = make_text_response(307, format_end_reason(*refusal));
         response.location = *url + "/?redirected";
@@ -73,9 +83,8 @@ class EdgeWebService::Worker final : public HttpApplication {
       config.viewer_name = ticket->id;
       for (const std::string& site_name : ticket->site_names) config.permitted_sites.push_back(make_site_id(site_name));
     }
-    admission->start_session(read_wall_time());
-    return hub_.open_session(std::move(config), std::move(notify),
-                             [admission] { return admission->is_valid(read_wall_time()); });
+    admission->start_session(read_precise_wall_time(), parse_viewer_instance(request.query.value_or("")));
+    return hub_.open_session(std::move(config), std::move(notify), [admission] { return find_end_reason(*admission); });
   }
 
  private:

@@ -69,7 +69,7 @@ HttpResponse AirEndpoint::handle_request(const HttpRequest& request) {
   }
   static const std::regex kCommandPattern("/api/air/(on|off)(?:/([0-9]{1,5}))?");
   std::smatch match;
-  if (!request.is_put || request.has_query || !std::regex_match(request.path, match, kCommandPattern) ||
+  if (!request.is_put || request.query || !std::regex_match(request.path, match, kCommandPattern) ||
       (match[2].matched && std::stoi(match[2]) > UINT16_MAX)) {
     return make_text_response(
         400, "expected GET /api/air, PUT /api/air/on[/CAMERA] or PUT /api/air/off[/CAMERA], without a query");

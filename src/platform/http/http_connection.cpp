@@ -31,8 +31,8 @@ HttpRequest convert_request(const http::request<http::empty_body>& message) {
                       .host = std::string(message[http::field::host]),
                       .origin = std::string(message[http::field::origin]),
                       .is_put = message.method() == http::verb::put,
-                      .if_match = std::string(message[http::field::if_match]),
-                      .has_query = target.find('?') != std::string::npos};
+                      .if_match = std::string(message[http::field::if_match])};
+  if (request.path.size() < target.size()) request.query = target.substr(request.path.size() + 1);
   if (const auto authorization = message[http::field::authorization];
       beast::iequals(authorization.substr(0, 7), "Bearer ")) {
     request.token = std::string(authorization.substr(7));

@@ -24,7 +24,7 @@ struct HttpRequest {
   std::string if_match;
 
   // Only the server sets these.
-  bool has_query = false;
+  std::optional<std::string> query;  // Without the "?".
   bool is_forwarded = false;  // By a reverse proxy. client_address is then the result of find_forwarded_client.
   SocketAddress client_address;
   Duration queue_delay{};     // A lower bound on the time that the request has waited in the socket.

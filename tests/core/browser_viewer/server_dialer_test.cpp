@@ -257,5 +257,17 @@ TEST(ServerDialer, TheViewersOfOneLinkSpreadOverEqualEdgesAndAvoidFarOnes) {
   EXPECT_GE(near_count, 64);
 }
 
+TEST(ServerDialer, AStoppedDialerClosesItsStandbyAndNeverRedials) {
+  MockSpace space(2, true);
+  space.run_for(20s);
+  ASSERT_EQ(space.list_standbys().size(), 1);
+  const size_t dial_count = space.dial_count;
+  space.dialer.stop_dialing();
+  space.run_for(120s);
+  EXPECT_THAT(space.list_connected(), ElementsAre());
+  EXPECT_THAT(space.list_standbys(), ElementsAre());
+  EXPECT_EQ(space.dial_count, dial_count);
+}
+
 }  // namespace
 }  // namespace viewcast

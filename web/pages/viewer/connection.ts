@@ -46,6 +46,7 @@ function getViewerOptions(): Omit<ViewerOptions, "onEvent"> {
 }
 
 export class Connection {
+  /** Or replaced. The status then explains the page's state, so no access check is needed. */
   #isConnected = false;
   #hasOfflineCopy = false;
   #viewerWorker!: Worker;
@@ -84,7 +85,7 @@ export class Connection {
       if ("status" in data) {
         saveGatewayUrls(data.status);
         this.#keepOfflineCopy();
-        this.#isConnected = data.status.gateways.length > 0;
+        this.#isConnected = data.status.gateways.length > 0 || data.status.isReplaced;
       }
       this.listener.onReport(data);
     };

@@ -233,6 +233,7 @@ class ViewerPage {
   #refreshPage(layout: SiteLayout[], status: ViewerStatus): void {
     const view = this.#view;
     this.#ownSiteName = status.siteName;
+    getElement("watch-here").hidden = !status.isReplaced;
     const sitesByName = new Map(
       [...this.#knownSites, ...layout].map((site) => [site.name, { ...site, dancerPositions: [] }]),
     );
@@ -275,6 +276,7 @@ class ViewerPage {
   #describeProblems(layout: SiteLayout[], status: ViewerStatus): string {
     const view = this.#view;
     if (this.#picture.problem) return this.#picture.problem;
+    if (status.isReplaced) return "This ticket was opened on another device or in another tab.";
     if (!status.gateways.some(({ isActive }) => isActive))
       return this.#describeRejection() ?? "This screen is not connected. Reconnecting.";
     if (layout.length === 0) return "Connecting";
@@ -299,6 +301,7 @@ class ViewerPage {
 
 // A link that differs only in "#token=" does not reload the page, whose stages are those of the previous token.
 addEventListener("hashchange", () => location.reload());
+getElement("watch-here").onclick = () => location.reload();
 
 try {
   streamCountInput.value = getParameter("streams") ?? streamCountInput.defaultValue;

@@ -32,6 +32,7 @@ interface CoreExports {
   receiveMessage(nowMs: number, socketId: number): void;
   reportServers(): void;
   hasEdges(): number;
+  isReplaced(): number;
   getSiteName(): Pointer;
   advance(nowMs: number): number;
   setRanking(nowMs: number): Pointer;

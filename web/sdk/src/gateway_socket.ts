@@ -1,6 +1,8 @@
 // The WebSockets that the core opens to gateways and edges. Retries, timeouts and the choice of servers are the core's.
 import type { CoreHost } from "./core.js";
 
+const MAX_UINT32 = 2 ** 32 - 1;
+
 export interface SocketListener {
   onOpen(socketId: number): void;
   onMessage(socketId: number, message: Uint8Array): void;
@@ -9,6 +11,9 @@ export interface SocketListener {
 
 export class GatewaySockets implements CoreHost {
   readonly #sockets = new Map<number, WebSocket>();
+  // With these, an edge gives a ticket to the viewer that was opened last. Date.now() also counts a suspension.
+  readonly #viewerId = 1 + Math.floor(Math.random() * MAX_UINT32);
+  readonly #openTimeMs = Date.now();
 
   constructor(
     private readonly token: string | undefined,
@@ -17,9 +22,10 @@ export class GatewaySockets implements CoreHost {
 
   openSocket(socketId: number, url: string): void {
     const protocols = this.token ? ["viewcast", `bearer.${this.token}`] : ["viewcast"];
+    const ageMs = Math.min(Math.max(Date.now() - this.#openTimeMs, 0), MAX_UINT32);
     let socket: WebSocket;
     try {
-      socket = new WebSocket(`${url.replace(/^http/, "ws")}/api/viewer`, protocols);
+      socket = new WebSocket(`${url.replace(/^http/, "ws")}/api/viewer?viewer=${this.#viewerId}&age_ms=${ageMs}`, protocols);
     } catch {
       // A server may list a URL that this page must not use, such as one without TLS.
       queueMicrotask(() => this.listener.onClose(socketId));

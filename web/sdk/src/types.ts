@@ -186,6 +186,8 @@ export interface ViewerStatus {
   deadlineMs: number;
   /** False if the servers are edges. */
   hasGateways: boolean;
+  /** A viewer that was opened later has taken over the ticket, so this one has stopped for good. */
+  isReplaced: boolean;
   /** The connected gateways, by rising index. */
   gateways: { index: number; url: string; isActive: boolean }[];
   /** Frames that reached the library and were not delivered. */

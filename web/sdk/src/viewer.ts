@@ -129,6 +129,7 @@ export class Viewer {
       siteName: this.#siteName ?? "",
       deadlineMs: this.#core.exports.getDeadlineMs(),
       hasGateways: this.#core.exports.hasEdges() === 0,
+      isReplaced: this.#core.exports.isReplaced() !== 0,
       gateways: gateways.sort((left, right) => left.index - right.index),
       dropCounts: this.#core.getDropCounts(),
     };
