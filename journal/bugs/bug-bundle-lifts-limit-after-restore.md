@@ -5,5 +5,5 @@
   without limits. After the next revocation, `bundle` issued a credential without limits, and gave no warning.
 - **Cause.** A renewal copies the limits of the member's last ledger entry. `CredentialLedger::merge_records` appends
   recovered revoked credentials after the valid ones, so the last entry is not the newest.
-- **Fix.** Open.
-- **Test.** `tests/known_issues/cases/bundle_lifts_limit_after_restore.py`, an expected failure.
+- **Fix.** A recovered revoked credential goes before its member's valid one.
+- **Test.** `tests/regressions/access/bundle_lifts_limit_after_restore.py`.

@@ -5,5 +5,5 @@
   with 2, and asked to restore or revoke each new member.
 - **Cause.** `SpaceDirectory::issue_credentials` removes the new credential files after any error of `store_ledger`,
   also if the ledger already has them.
-- **Fix.** Open.
-- **Test.** `tests/known_issues/cases/sync_error_deletes_issued_credentials.py`, an expected failure.
+- **Fix.** It removes them only if the stored ledger lacks them.
+- **Test.** `tests/regressions/access/sync_error_deletes_issued_credentials.py`.

@@ -218,6 +218,29 @@ void describe("a public show", () => {
     await waitUntil("the sessions have ended", async () => (await readBrowserMetric(0, "viewers")) === 0);
   });
 
+  void test("a page remembers every edge, and dials them only with the ticket with which it learned them", async () => {
+    const readRequestedUrls = (page: Page) => page.evaluate(() => (globalThis as { requestedUrls?: string[] }).requestedUrls);
+    const page = await openPage(browser);
+    await page.addInitScript(() => {
+      globalThis.Worker = class extends Worker {
+        override postMessage(message: { options?: { urls: string[] } }, transfer?: unknown): void {
+          if (message.options) Object.assign(globalThis, { requestedUrls: message.options.urls });
+          super.postMessage(message, transfer as Transferable[]);
+        }
+      };
+    });
+    await page.goto((createTicket()[1] ?? "").replace("/#", "/?panels=details#"));
+    await waitForPicture(page, 0);
+    await page.reload();
+    await waitForPicture(page, 0);
+    assert.deepEqual(await readRequestedUrls(page), [`${urls[0]}/`, urls[0], urls[1]]);
+    await page.goto((createTicket()[1] ?? "").replace("/#", "/?panels=details&streams=9#"));
+    await waitForPicture(page, 0);
+    assert.deepEqual(await readRequestedUrls(page), [`${urls[0]}/`]);
+    await page.close();
+    await waitUntil("the sessions have ended", async () => (await readBrowserMetric(0, "viewers")) === 0);
+  });
+
   void test("the package names a refused ticket's fault, and reports not_permitted after a revocation", async () => {
     const [id = "", link = ""] = createTicket();
     const ticket = link.replace(/.*#token=/, "");

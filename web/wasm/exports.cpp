@@ -163,6 +163,11 @@ bool VIEWCAST_EXPORT(hasEdges)() {
   return client->has_edges();
 }
 
+// Null if `index` is beyond the list.
+const char* VIEWCAST_EXPORT(getSiteUrl)(size_t index) {
+  return index < client->get_site_urls().size() ? client->get_site_urls()[index].c_str() : nullptr;
+}
+
 bool VIEWCAST_EXPORT(isReplaced)() {
   return client->is_replaced();
 }

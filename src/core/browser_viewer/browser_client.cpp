@@ -34,6 +34,7 @@ TimePoint BrowserClient::advance(TimePoint now) {
 
 void BrowserClient::on_hello(PeerId socket, const StreamHello& hello) {
   if (site_name_.empty()) site_name_ = hello.site_name;
+  site_urls_ = hello.site_urls;
   dialer_.record_hello(receive_time_, socket, hello);
 }
 

@@ -42,6 +42,8 @@ class BrowserClient final : BrowserSockets, SocketOpener {
   [[nodiscard]] std::vector<DialedServer> list_servers() const { return dialer_.list_servers(); }
   // Of the first server that accepted the client.
   [[nodiscard]] const std::string& get_site_name() const { return site_name_; }
+  // As the server that accepted it last has listed them.
+  [[nodiscard]] const std::vector<std::string>& get_site_urls() const { return site_urls_; }
   [[nodiscard]] bool has_edges() const { return dialer_.has_edges(); }
   // Another viewer has taken over its ticket. It then closes its sockets, and opens none again.
   [[nodiscard]] bool is_replaced() const { return dialer_.is_stopped(); }
@@ -59,6 +61,7 @@ class BrowserClient final : BrowserSockets, SocketOpener {
   BrowserViewer viewer_;
   ServerDialer dialer_;
   std::string site_name_;
+  std::vector<std::string> site_urls_;
   TimePoint receive_time_;
 };
 

@@ -20,6 +20,14 @@ constexpr size_t kMaxFileSize = size_t{64} << 20;
 
 }  // namespace
 
+fs::path get_gateway_bundle_path(std::string_view site_name, uint16_t index) {
+  return fmt::format("gateways/{}-gateway-{}", site_name, index);
+}
+
+fs::path get_edge_bundle_path(std::string_view site_name, uint16_t index) {
+  return fmt::format("edges/{}-edge-{}", site_name, index);
+}
+
 BundleDirectory::BundleDirectory(fs::path path) : path_(std::move(path)) {
   const fs::path manifest_path = path_ / kManifestName;
   if (!fs::exists(manifest_path)) return;

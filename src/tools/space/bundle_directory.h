@@ -11,6 +11,10 @@ namespace viewcast {
 // Contents by relative path.
 using BundleFiles = std::map<std::filesystem::path, std::string>;
 
+// Relative to the bundles' directory.
+std::filesystem::path get_gateway_bundle_path(std::string_view site_name, uint16_t index);
+std::filesystem::path get_edge_bundle_path(std::string_view site_name, uint16_t index);
+
 // Every function throws InputError.
 class BundleDirectory {
  public:

@@ -128,14 +128,22 @@ std::vector<PeerCredential> CredentialLedger::merge_records(const std::set<Crede
     if (!is_revoked) valid_members.insert(credential.identity);
     if (is_revoked && !listed_serials.contains(credential.serial)) superseded_credentials.push_back(credential);
   }
+  // A member's valid credential stays its last entry, whose limits a renewal keeps.
+  const auto add_entry = [&](const PeerCredential& credential, bool is_revoked) {
+    const auto is_successor = [&](const LedgerEntry& entry) {
+      return !entry.is_revoked && entry.credential.identity == credential.identity;
+    };
+    const bool has_successor = is_revoked && valid_members.contains(credential.identity);
+    entries_.insert(has_successor ? std::ranges::find_if(entries_, is_successor) : entries_.end(), {credential, is_revoked});
+  };
   for (const PeerCredential& credential : credentials) {
     if (revoked_serials.contains(credential.serial) || !known_serials.insert(credential.serial).second) continue;
     const bool is_valid = !is_listed(credential) && valid_members.insert(credential.identity).second;
-    entries_.push_back({credential, !is_valid});
+    add_entry(credential, !is_valid);
     if (!is_valid) superseded_credentials.push_back(credential);
   }
   for (const PeerCredential& credential : credentials) {
-    if (known_serials.insert(credential.serial).second) entries_.push_back({credential, true});
+    if (known_serials.insert(credential.serial).second) add_entry(credential, true);
   }
   for (const CredentialSerial serial : revoked_serials) {
     if (!known_serials.contains(serial)) add_placeholder(serial);

@@ -23,7 +23,7 @@ std::optional<Credential> read_credential(const fs::path& path) {
 SignedRecords find_signed_records(const fs::path& directory, const Authority& authority) {
   SignedRecords records;
   if (!fs::is_directory(directory)) return records;
-  const std::set<fs::path> searched_names{"credentials", "gateways", "clients"};
+  const std::set<fs::path> searched_names{"credentials", "gateways", "edges", "clients"};
   for (fs::recursive_directory_iterator entry(directory); entry != end(entry); ++entry) {
     const fs::path& path = entry->path();
     if (entry.depth() == 0 && !searched_names.contains(path.filename())) entry.disable_recursion_pending();

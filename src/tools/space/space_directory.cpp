@@ -190,6 +190,8 @@ void SpaceDirectory::issue_credentials(std::span<const Identity> identities) {
     for (const Credential& credential : credentials) store_credential(credential);
     store_ledger(std::move(ledger));
   } catch (const InputError&) {
+    // A write can fail after its rename, and the ledger then needs these files.
+    if (read_ledger(path_ / kLedgerFileName).get_entries().size() > ledger_.get_entries().size()) throw;
     std::error_code ignored_error;  // open_space() records a file that remains.
     for (const Identity& identity : identities) std::filesystem::remove(get_credential_path(identity), ignored_error);
     throw;
@@ -206,6 +208,11 @@ Credential SpaceDirectory::derive_guest_credential(const Credential& viewer) con
   constexpr std::chrono::sys_days kDistantDate = std::chrono::year(3000) / 1 / 1;
   guest.limits.expiry_time = guest.limits.expiry_time.value_or(kDistantDate);
   return authority_.issue_credential(guest, viewer.get_serial());
+}
+
+void SpaceDirectory::record_machines(const std::multimap<CredentialSerial, std::string>& addresses) {
+  for (const auto& [serial, address] : addresses) history_.add_machine(serial, address);
+  history_.store_file(path_);
 }
 
 void SpaceDirectory::confirm_token(std::string_view site_name) {

@@ -3,7 +3,7 @@
 //   authority.pem                     the authority's key and certificate
 //   ledger.json                       every credential issued
 //   limits.json                       the entries of the ledger that have --sites or --expires, with those
-//   history.txt                       the confirmed tokens; see space_history.h
+//   history.txt                       the confirmed tokens and the credentials' machines; see space_history.h
 //   revocations.crl                   the signed revocation list, derived from the ledger
 //   credentials/SITE/ROLE-NAME.pem    the credentials, to be copied to their machines
 //
@@ -11,6 +11,8 @@
 // neither a crash nor an older ledger loses a revocation, or leaves a credential that cannot be revoked. An open
 // directory is locked against other processes. Every function throws InputError.
 #pragma once
+
+#include <map>
 
 #include "platform/files/file_descriptor.h"
 #include "platform/security/authority.h"
@@ -49,6 +51,9 @@ class SpaceDirectory {
   [[nodiscard]] bool has_confirmed_token(std::string_view site_name) const;
   // Whether this directory was copied or restored after the last write to `file`, and has confirmed no token since.
   [[nodiscard]] bool is_copied_since(const std::filesystem::path& file) const;
+  // Stores that each credential was bundled for the machine with that address.
+  void record_machines(const std::multimap<CredentialSerial, std::string>& addresses);
+  [[nodiscard]] std::vector<std::string> list_machines(CredentialSerial serial) const { return history_.list_machines(serial); }
 
   [[nodiscard]] const std::vector<std::string>& get_warnings() const { return warnings_; }
   [[nodiscard]] const CredentialLedger& get_ledger() const { return ledger_; }

@@ -28,6 +28,10 @@ std::string format_bundled_copy_line(int64_t birth_time_ns) {
   return fmt::format("bundled-copy {}", birth_time_ns);
 }
 
+std::string format_machine_line(CredentialSerial serial, std::string_view address) {
+  return fmt::format("machine {} {}", format_serial(serial), address);
+}
+
 }  // namespace
 
 std::string generate_random_text() {
@@ -71,6 +75,18 @@ void SpaceHistory::add_token_file(std::string_view site_name, int64_t birth_time
 
 bool SpaceHistory::has_token_file(std::string_view site_name, int64_t birth_time_ns) const {
   return lines_.contains(format_token_file_line(site_name, birth_time_ns));
+}
+
+void SpaceHistory::add_machine(CredentialSerial serial, std::string_view address) {
+  lines_.insert(format_machine_line(serial, address));
+}
+
+std::vector<std::string> SpaceHistory::list_machines(CredentialSerial serial) const {
+  const std::string prefix = format_machine_line(serial, "");
+  std::vector<std::string> addresses;
+  for (auto line = lines_.lower_bound(prefix); line != lines_.end() && line->starts_with(prefix); ++line)
+    addresses.push_back(line->substr(prefix.size()));
+  return addresses;
 }
 
 }  // namespace viewcast

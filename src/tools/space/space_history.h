@@ -1,6 +1,6 @@
-// What no signed record shows about the sites' tokens, one fact per line of history.txt. The space's directory has the
-// birth times of its token files and its authority, and the bundles' directory has the tokens that were replaced. Lines
-// of any other kind are kept and ignored.
+// What no signed record shows, one fact per line of history.txt. The space's directory has the birth times of its token
+// files and its authority, and the machines for which each credential was bundled. The bundles' directory has the tokens
+// that were replaced. Lines of any other kind are kept and ignored.
 #pragma once
 
 #include <set>
@@ -24,6 +24,10 @@ class SpaceHistory {
   // Records that `bundle` has checked the tokens of the copy whose authority.pem has that birth time.
   void add_bundled_copy(int64_t birth_time_ns);
   [[nodiscard]] bool has_bundled_copy(int64_t birth_time_ns) const;
+
+  // `address` is the machine's entry in the space file's `gateways` or `edges`.
+  void add_machine(CredentialSerial serial, std::string_view address);
+  [[nodiscard]] std::vector<std::string> list_machines(CredentialSerial serial) const;
 
  private:
   std::set<std::string> lines_;

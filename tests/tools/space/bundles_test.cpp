@@ -105,6 +105,44 @@ TEST_F(EdgeBundlesTest, AnAudienceAddsEdgeBundlesAndChangesNoOther) {
             "--gateway eu0.test:7400 --gateway eu1.test:7401 --credential credential.pem\n");
 }
 
+TEST_F(EdgeBundlesTest, WarnsOfARemovedMachinesCredentialUntilItIsRevoked) {
+  const auto remove_first_edge = [&] {
+    return bundle_audience(R"(["eu0.test:7400", "eu1.test:7401"]
+urls = ["https://eu0.test", )", R"(["eu1.test:7401"]
+urls = [)").warnings;
+  };
+  const auto revoke_edge = [&](uint16_t index) {
+    SpaceDirectory::open_space(root_ / "space").revoke_members(std::vector<Identity>{{Role::kEdge, "eu", index}});
+  };
+  bundle_audience();
+  fs::remove(root_ / "space/history.txt");  // Release 0.5.0 recorded no machines.
+  EXPECT_THAT(remove_first_edge(), testing::Contains(HasSubstr("edge eu/1 is not in the space file")));
+  revoke_edge(1);
+  fs::remove_all(bundles_);
+  EXPECT_THAT(remove_first_edge(), testing::Contains(testing::ContainsRegex("^eu0.test:7400 .* revoke .* edge eu/0$")));
+  revoke_edge(0);
+  EXPECT_THAT(remove_first_edge(), testing::Each(testing::Not(HasSubstr("revoke"))));
+}
+
+TEST_F(EdgeBundlesTest, WarnsOfAReplacedGatewayButNotOfReorderedMachines) {
+  bundle_audience();
+  const BundleReport report = bundle_audience(R"("eu0.test:7400", "eu1.test:7401")", R"("eu1.test:7401", "eu0.test:7400")");
+  EXPECT_THAT(report.warnings, testing::Each(testing::Not(HasSubstr("revoke"))));
+  EXPECT_THAT(run_bundle("10.1.0.10:7400", "10.9.9.9:7400").warnings,
+              testing::Contains(testing::ContainsRegex("^10.1.0.10:7400 .* revoke .* gateway nyc/0$")));
+}
+
+TEST_F(EdgeBundlesTest, RecoversTheEdgesCredentialsAfterARestore) {
+  run_bundle();
+  fs::copy(root_ / "space", root_ / "backup", fs::copy_options::recursive);
+  bundle_audience();
+  const std::string credential = read_text(bundles_ / "edges/eu-edge-0/edge.pem");
+  fs::remove_all(root_ / "space");
+  fs::rename(root_ / "backup", root_ / "space");
+  EXPECT_EQ(bundle_audience().issued_credential_count, 0);
+  EXPECT_EQ(read_text(bundles_ / "edges/eu-edge-0/edge.pem"), credential);
+}
+
 TEST_F(EdgeBundlesTest, NamesEachMistakeInTheAudienceTables) {
   for (const auto& [original, replacement, message] : std::vector<std::array<const char*, 3>>{
            {R"(ticket_keys = ["shop.pub"])", "", "expected ticket_keys, or public = true"},

@@ -1,16 +1,13 @@
-// The page's side of its two workers. It replaces them after a failure, and remembers the site's gateways, so that a
-// page loaded from the cache reaches a sibling of the gateway that is down.
-import type { ViewerOptions, ViewerStatus } from "viewcast";
+// The page's side of its two workers. It replaces them after a failure.
+import type { ViewerOptions } from "viewcast";
 import { loadToken } from "../token.js";
 import { ACCESS_CHECK_INTERVAL_MS, checkAccess, type Access } from "./access.js";
 import { getParameter } from "./address.js";
 import type { DecodedInstant, DecoderRequest } from "./decode_worker.js";
+import { listServerUrls, saveServerUrls } from "./server_urls.js";
 import type { WorkerReport, WorkerRequest } from "./viewer_worker.js";
 
 const RESTART_DELAY_MS = 2000;
-// A proxy may serve several studios under path prefixes of one origin.
-const GATEWAY_URL = new URL(".", location.href);
-const GATEWAYS_KEY = `viewer-gateways${GATEWAY_URL.pathname.slice(0, -1)}`;
 
 export interface ConnectionListener {
   /** A track message's capture time is on the page's clock. */
@@ -22,21 +19,9 @@ export interface ConnectionListener {
   onAccessCheck(access: Access): void;
 }
 
-/** By gateway index. */
-function loadGatewayUrls(): Record<number, string> {
-  return JSON.parse(localStorage.getItem(GATEWAYS_KEY) ?? "{}") as Record<number, string>;
-}
-
-function saveGatewayUrls({ gateways }: ViewerStatus): void {
-  const urls = loadGatewayUrls();
-  if (gateways.every(({ index, url }) => urls[index] === url)) return;
-  for (const { index, url } of gateways) urls[index] = url;
-  localStorage.setItem(GATEWAYS_KEY, JSON.stringify(urls));
-}
-
 function getViewerOptions(): Omit<ViewerOptions, "onEvent"> {
   return {
-    urls: [GATEWAY_URL.href, ...Object.values(loadGatewayUrls())],
+    urls: listServerUrls(),
     token: loadToken(),
     ranker: getParameter("ranker"),
     syncScope: getParameter("sync_scope") as ViewerOptions["syncScope"],
@@ -83,7 +68,7 @@ export class Connection {
       if ("pollTimeMs" in data) clockOffsetMs = Math.min(clockOffsetMs, performance.now() - data.pollTimeMs);
       if ("trackMessage" in data) data.trackMessage.captureTimeMs += clockOffsetMs;
       if ("status" in data) {
-        saveGatewayUrls(data.status);
+        saveServerUrls(data.status.siteUrls);
         this.#keepOfflineCopy();
         this.#isConnected = data.status.gateways.length > 0 || data.status.isReplaced;
       }

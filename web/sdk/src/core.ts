@@ -33,6 +33,7 @@ interface CoreExports {
   reportServers(): void;
   hasEdges(): number;
   isReplaced(): number;
+  getSiteUrl(index: number): number;
   getSiteName(): Pointer;
   advance(nowMs: number): number;
   setRanking(nowMs: number): Pointer;
@@ -139,6 +140,12 @@ export class Core {
   }
 
   /** Undefined until a server has accepted the viewer. */
+  listSiteUrls(): string[] {
+    const urls: string[] = [];
+    for (let pointer; (pointer = this.exports.getSiteUrl(urls.length)) !== 0;) urls.push(this.#readString(pointer));
+    return urls;
+  }
+
   getSiteName(): string | undefined {
     const name = this.exports.getSiteName();
     return name === 0 ? undefined : this.#readString(name);

@@ -190,6 +190,8 @@ export interface ViewerStatus {
   isReplaced: boolean;
   /** The connected gateways, by rising index. */
   gateways: { index: number; url: string; isActive: boolean }[];
+  /** Of all gateways of the site, or all edges of the show, as a server has listed them last. */
+  siteUrls: string[];
   /** Frames that reached the library and were not delivered. */
   dropCounts: Record<DropCause, number>;
 }

@@ -131,6 +131,7 @@ export class Viewer {
       hasGateways: this.#core.exports.hasEdges() === 0,
       isReplaced: this.#core.exports.isReplaced() !== 0,
       gateways: gateways.sort((left, right) => left.index - right.index),
+      siteUrls: this.#core.listSiteUrls(),
       dropCounts: this.#core.getDropCounts(),
     };
   }

@@ -31,4 +31,4 @@ def check_repeated_command():
     return result.returncode == 0, "exit code 0 from the repeated command", actual
 
 
-run_case(check_repeated_command, expected_failure="deterministic")
+run_case(check_repeated_command)

@@ -34,4 +34,4 @@ def check_renewed_limits():
     return "sites nyc" in entry, "a credential that is limited to nyc", entry
 
 
-run_case(check_renewed_limits, expected_failure="deterministic")
+run_case(check_renewed_limits)
