@@ -150,6 +150,14 @@ export function launchBrowser(environment: NodeJS.ProcessEnv = {}, chromiumArgum
 export async function openPage(browser: Browser, errors: string[] = []): Promise<Page> {
   const page = await browser.newPage({ viewport: { width: 800, height: 500 } });
   page.setDefaultTimeout(WAIT_TIMEOUT_MS);
+  // Firefox deadlocks in only a few of these calls, so the tests reject them all.
+  if (IS_FIREFOX)
+    await page.addInitScript(() => {
+      const throwError = () => {
+        throw new Error("Firefox can deadlock while it reads the output's latency");
+      };
+      Object.defineProperties(AudioContext.prototype, { outputLatency: { get: throwError }, getOutputTimestamp: { value: throwError } });
+    });
   page.on("pageerror", (error) => errors.push(error.message));
   page.on("console", (message) => {
     if (message.type() === "error") errors.push(message.text());

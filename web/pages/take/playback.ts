@@ -1,5 +1,6 @@
 // The position in a take: paused, or running at a speed, within an optional loop. While sound can play, the
 // AudioContext is the clock, so the picture never drifts from it.
+import { readOutputLatency } from "../viewer/output_clock.js";
 import type { Anchor, TakeSound } from "./take_sound.js";
 
 // For reading and decoding the first audio.
@@ -71,8 +72,7 @@ export class Playback {
     const hasSound = context.state === "running";
     const nowSeconds = hasSound ? context.currentTime : performance.now() / 1000;
     const anchor = { takeSeconds, contextSeconds: nowSeconds + START_DELAY_SECONDS, speed: this.speed };
-    // Safari lacks outputLatency.
-    const readClock = () => (hasSound ? context.currentTime - (context.outputLatency || 0) : performance.now() / 1000);
+    const readClock = () => (hasSound ? context.currentTime - readOutputLatency(context) : performance.now() / 1000);
     this.#running = { anchor, readClock };
     if (hasSound) this.sound.startPlayback(anchor, this.#getEndSeconds());
     else this.sound.stopPlayback();

@@ -8,6 +8,20 @@ const MIN_READING_COUNT = 25;
 // Drops single late readings.
 const ENVELOPE_QUANTILE = 0.95;
 
+// With PulseAudio, Firefox can deadlock in `outputLatency` and `getOutputTimestamp`: it asks the audio server while it holds
+// a lock that the audio callback needs. See journal/bugs/bug-firefox-deadlocks-on-output-latency.md.
+const CAN_READ_LATENCY = !/Linux.*Gecko\//.test(navigator.userAgent);
+
+/** In seconds. 0 if it is unknown, as in Safari. */
+export function readOutputLatency(context: AudioContext): number {
+  return (CAN_READ_LATENCY && context.outputLatency) || 0;
+}
+
+/** Firefox subtracts the latency from both of its times, so the substitute gives the same offset. */
+export function readOutputTimestamp(context: AudioContext): AudioTimestamp {
+  return CAN_READ_LATENCY ? context.getOutputTimestamp() : { contextTime: context.currentTime, performanceTime: performance.now() };
+}
+
 export class OutputClock {
   readonly #offsetsMs: number[] = [];
   #contextTime = 0;

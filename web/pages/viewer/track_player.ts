@@ -2,7 +2,7 @@
 // pages without HTTPS.
 /*! Includes opus-decoder (MIT, Ethan Halsall) with libopus (BSD-3-Clause, Xiph.Org Foundation and others). */
 import { OpusDecoder } from "opus-decoder";
-import { OutputClock } from "./output_clock.js";
+import { OutputClock, readOutputTimestamp } from "./output_clock.js";
 import { PlayoutSchedule, SAMPLES_PER_SECOND, type Slot } from "./playout_schedule.js";
 import { TimedSchedule } from "./timed_schedule.js";
 
@@ -61,7 +61,7 @@ export class TrackPlayer {
   #findSlot(sequence: bigint, sampleCount: number, playTimeMs: number | undefined): Slot | undefined {
     const nowIndex = Math.round(this.#context.currentTime * SAMPLES_PER_SECOND);
     if (playTimeMs === undefined) return this.#schedule.scheduleMessage(nowIndex, sequence, sampleCount);
-    this.#clock.addReading(this.#context.getOutputTimestamp());
+    this.#clock.addReading(readOutputTimestamp(this.#context));
     const dueTime = this.#clock.findContextTime(playTimeMs);
     if (dueTime === undefined) return undefined;
     const slot = this.#timedSchedule.scheduleMessage(Math.round(dueTime * SAMPLES_PER_SECOND), sequence, sampleCount);
