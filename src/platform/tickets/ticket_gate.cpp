@@ -61,45 +61,33 @@ TicketGate::Admission::~Admission() {
   const std::scoped_lock lock(gate_.mutex_);
   const auto entry = gate_.uses_.find(ticket_->id);
   if (entry == gate_.uses_.end()) return;
-  std::erase(entry->second.sessions, this);
-  if (entry->second.sessions.empty()) gate_.uses_.erase(entry);
+  entry->second.remove_session(session_);
+  if (entry->second.is_unused()) gate_.uses_.erase(entry);
 }
 
-void TicketGate::Admission::start_session(std::chrono::sys_seconds now) {
+void TicketGate::Admission::start_session(WallTime now, const ViewerInstance& viewer) {
   if (!ticket_) return;
   const std::scoped_lock lock(gate_.mutex_);
-  start_time_ = now;
-  gate_.uses_[ticket_->id].sessions.push_back(this);
-  gate_.replace_excess_sessions(now, *ticket_);
+  session_ = {.viewer_id = viewer.id, .viewer_open_time = now - viewer.age};
+  gate_.uses_[ticket_->id].add_session(now, ticket_->max_session_count, session_);
 }
 
-bool TicketGate::Admission::is_valid(std::chrono::sys_seconds now) const {
+SessionAccess TicketGate::Admission::check_access(WallTime now) const {
   const std::scoped_lock lock(gate_.mutex_);
-  if (ticket_) gate_.replace_excess_sessions(now, *ticket_);
   const TicketRules& rules = *gate_.rules_;
-  return rules.is_public ||
-         (ticket_ && !is_replaced_ && rules.verifiers.contains(public_key_) && !find_problem(now, *ticket_, rules));
+  if (rules.is_public) return SessionAccess::kValid;
+  if (!ticket_ || !rules.verifiers.contains(public_key_) ||
+      find_problem(std::chrono::floor<std::chrono::seconds>(now), *ticket_, rules))
+    return SessionAccess::kEnded;
+  if (const auto entry = gate_.uses_.find(ticket_->id); entry != gate_.uses_.end())
+    entry->second.end_excess_sessions(now, ticket_->max_session_count);
+  return session_.access;
 }
 
-void TicketGate::replace_excess_sessions(std::chrono::sys_seconds now, const Ticket& ticket) {
-  const auto entry = uses_.find(ticket.id);
-  if (entry == uses_.end()) return;
-  std::deque<Admission*>& sessions = entry->second.sessions;
-  const size_t limit = ticket.max_session_count;
-  // Each permitted session may overlap with one other.
-  while (sessions.size() > 2 * limit ||
-         (sessions.size() > limit && now >= sessions[limit]->start_time_ + kSessionOverlap)) {
-    sessions.front()->is_replaced_ = true;
-    sessions.pop_front();
-    entry->second.replacement_time = now;
-  }
-}
-
-bool TicketGate::is_in_use(std::chrono::sys_seconds now, const Ticket& ticket) {
+bool TicketGate::is_in_use(const Ticket& ticket) {
   const std::scoped_lock lock(mutex_);
   const auto entry = uses_.find(ticket.id);
-  return entry != uses_.end() && entry->second.sessions.size() >= ticket.max_session_count &&
-         now < entry->second.replacement_time + kReplacementInterval;
+  return entry != uses_.end() && entry->second.refuses_sessions(ticket.max_session_count);
 }
 
 void TicketGate::set_rules(TicketRules rules) {
@@ -120,7 +108,7 @@ std::shared_ptr<TicketGate::Admission> TicketGate::admit_spectator(std::chrono::
     std::optional<Ticket> ticket = verifier.verify_ticket(token);
     if (!ticket) continue;
     if (const std::optional<std::string> problem = find_problem(now, *ticket, *rules)) throw InputError(*problem);
-    if (is_in_use(now, *ticket)) throw InputError("the ticket is in use on another device");
+    if (is_in_use(*ticket)) throw InputError("the ticket is in use on another device");
     return std::make_shared<Admission>(*this, std::move(ticket), key);
   }
   throw InputError("the ticket is incomplete, or no key of this show has signed it with ES256");

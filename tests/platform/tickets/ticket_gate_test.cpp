@@ -38,6 +38,10 @@ std::string sign_claims(const char* claims, jwt_alg_t algorithm, const std::stri
   return token;
 }
 
+bool is_valid(const TicketGate::Admission& admission, sys_seconds time) {
+  return admission.check_access(time) == SessionAccess::kValid;
+}
+
 class TicketGateTest : public testing::Test {
  protected:
   KeyPair create_keys(const std::string& name, const std::string& curve = "P-256") {
@@ -48,9 +52,9 @@ class TicketGateTest : public testing::Test {
     return {load_private_ticket_key(path), load_public_ticket_key(path + ".pub")};
   }
 
-  std::shared_ptr<TicketGate::Admission> start_session(const Ticket& ticket) {
-    auto admission = gate_.admit_spectator(kNow, sign_ticket(ticket, shop_.private_key));
-    admission->start_session(kNow);
+  std::shared_ptr<TicketGate::Admission> start_session(const Ticket& ticket, sys_seconds time = kNow) {
+    auto admission = gate_.admit_spectator(time, sign_ticket(ticket, shop_.private_key));
+    admission->start_session(time, {.id = ++viewer_count_});
     return admission;
   }
 
@@ -59,6 +63,7 @@ class TicketGateTest : public testing::Test {
         << token;
   }
 
+  uint32_t viewer_count_ = 0;
   TemporaryDirectory directory_;
   KeyPair shop_ = create_keys("shop");
   std::string second_key_ = create_keys("second").public_key;
@@ -76,8 +81,8 @@ TEST_F(TicketGateTest, AdmitsATicketWithEveryClaimUntilItExpires) {
   ticket_.max_session_count = 3;
   const auto admission = start_session(ticket_);
   EXPECT_EQ(admission->get_ticket(), ticket_);
-  EXPECT_TRUE(admission->is_valid(kNow + seconds(59)));
-  EXPECT_FALSE(admission->is_valid(kNow + seconds(60)));
+  EXPECT_TRUE(is_valid(*admission, kNow + seconds(59)));
+  EXPECT_FALSE(is_valid(*admission, kNow + seconds(60)));
 }
 
 TEST_F(TicketGateTest, RefusesForgedAndTruncatedTokens) {
@@ -128,35 +133,35 @@ TEST_F(TicketGateTest, ASessionBeyondTheLimitEndsTheOldest) {
   const auto second = start_session(ticket_);
   const auto unopened = gate_.admit_spectator(kNow, sign_ticket(ticket_, shop_.private_key));
   const sys_seconds later = kNow + kSessionOverlap;
-  EXPECT_TRUE(first->is_valid(later));
-  const auto third = start_session(ticket_);
-  EXPECT_TRUE(first->is_valid(later - seconds(1)));
-  EXPECT_FALSE(first->is_valid(later));
-  EXPECT_TRUE(second->is_valid(later));
-  EXPECT_TRUE(third->is_valid(later));
+  EXPECT_TRUE(is_valid(*first, later));
+  const auto third = start_session(ticket_, later);
+  EXPECT_TRUE(is_valid(*first, later + kSessionOverlap - seconds(1)));
+  EXPECT_FALSE(is_valid(*first, later + kSessionOverlap));
+  EXPECT_TRUE(is_valid(*second, later));
+  EXPECT_TRUE(is_valid(*third, later));
 }
 
-TEST_F(TicketGateTest, AReplacedSessionCannotReturnAtOnce) {
+TEST_F(TicketGateTest, ATicketThatKeepsChangingViewersAdmitsNoFurtherOneForAWhile) {
   const std::string token = sign_ticket(ticket_, shop_.private_key);
-  const auto first = start_session(ticket_);
-  auto second = start_session(ticket_);
-  const sys_seconds replacement_time = kNow + kSessionOverlap;
-  ASSERT_FALSE(first->is_valid(replacement_time));
-  const sys_seconds last_refusal_time = replacement_time + kReplacementInterval - seconds(1);
-  EXPECT_THAT([&] { return gate_.admit_spectator(last_refusal_time, token); },
+  auto session = start_session(ticket_);
+  const auto second = start_session(ticket_);
+  const sys_seconds time = kNow + kSessionOverlap;
+  ASSERT_EQ(session->check_access(time), SessionAccess::kReplaced);
+  for (int count = 0; count < 3; ++count) session = start_session(ticket_, time);
+  EXPECT_FALSE(is_valid(*second, time));
+  EXPECT_THAT([&] { return gate_.admit_spectator(time, token); },
               ThrowsMessage<InputError>(HasSubstr("in use on another device")));
-  EXPECT_NE(gate_.admit_spectator(last_refusal_time + seconds(1), token), nullptr);
-  second.reset();
-  EXPECT_NE(gate_.admit_spectator(replacement_time, token), nullptr);
+  session.reset();
+  EXPECT_NE(gate_.admit_spectator(time, token), nullptr);
 }
 
 TEST_F(TicketGateTest, ShortSessionsCannotExceedTwiceTheLimit) {
   const auto first = start_session(ticket_);
   const auto second = start_session(ticket_);
-  EXPECT_TRUE(first->is_valid(kNow));
+  EXPECT_TRUE(is_valid(*first, kNow));
   const auto third = start_session(ticket_);
-  EXPECT_FALSE(first->is_valid(kNow));
-  EXPECT_TRUE(second->is_valid(kNow));
+  EXPECT_FALSE(is_valid(*first, kNow));
+  EXPECT_TRUE(is_valid(*second, kNow));
 }
 
 TEST_F(TicketGateTest, RevokingATicketOrWithdrawingItsKeyEndsItsSessions) {
@@ -168,12 +173,12 @@ TEST_F(TicketGateTest, RevokingATicketOrWithdrawingItsKeyEndsItsSessions) {
   const auto kept = start_session(ticket_);
   rules_.revoked_ids = load_revoked_tickets(path);
   gate_.set_rules(rules_);
-  EXPECT_FALSE(revoked->is_valid(kNow));
+  EXPECT_FALSE(is_valid(*revoked, kNow));
   expect_refusal(revoked_token, "revoked");
-  EXPECT_TRUE(kept->is_valid(kNow));
+  EXPECT_TRUE(is_valid(*kept, kNow));
   rules_.verifiers.erase(shop_.public_key);
   gate_.set_rules(rules_);
-  EXPECT_FALSE(kept->is_valid(kNow));
+  EXPECT_FALSE(is_valid(*kept, kNow));
   std::ofstream(path) << "seat-1\nseat-2 seat-3\n";
   EXPECT_THAT([&] { load_revoked_tickets(path); }, ThrowsMessage<InputError>(HasSubstr("revoked.txt:2")));
 }
@@ -204,9 +209,9 @@ TEST_F(TicketGateTest, AKeyHasOneTextInEveryEncoding) {
 TEST_F(TicketGateTest, APublicShowAdmitsEveryoneUntilItNeedsTickets) {
   gate_.set_rules({.is_public = true});
   const auto admission = gate_.admit_spectator(kNow, "");
-  EXPECT_TRUE(admission->is_valid(kNow));
+  EXPECT_TRUE(is_valid(*admission, kNow));
   gate_.set_rules(rules_);
-  EXPECT_FALSE(admission->is_valid(kNow));
+  EXPECT_FALSE(is_valid(*admission, kNow));
 }
 
 TEST_F(TicketGateTest, RefusesAPrivateKeyAsThePublicOneAndAnotherCurve) {
