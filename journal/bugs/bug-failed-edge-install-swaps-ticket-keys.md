@@ -5,5 +5,5 @@
   restart the edge accepted only the withdrawn key's tickets, which neither the earlier nor the new settings say.
 - **Cause.** Key files are named by their index, and the installer replaces the files one by one, `edge.toml` before
   the keys. Writing `edge.toml` last is not enough if a key is added in front of another.
-- **Fix.** Open.
-- **Test.** `tests/known_issues/cases/failed_edge_install_swaps_ticket_keys.py`, an expected failure.
+- **Fix.** The installer replaces edge.toml after the files that it names.
+- **Test.** `tests/regressions/access/failed_edge_install_swaps_ticket_keys.py`.

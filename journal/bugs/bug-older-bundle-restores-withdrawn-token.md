@@ -5,5 +5,5 @@
   exit code 0. The withdrawn token then gave air commands, and the new one was refused.
 - **Cause.** The installer leaves the unused `token` on the machine, and recognizes a withdrawal only by a changed file
   of the same name. It accepts any older `gateway.toml`.
-- **Fix.** Open.
-- **Test.** `tests/known_issues/cases/older_bundle_restores_withdrawn_token.py`, an expected failure.
+- **Fix.** The installer refuses a gateway.toml that is older than the last bundle's and differs from it.
+- **Test.** `tests/regressions/access/older_bundle_restores_withdrawn_token.py`.

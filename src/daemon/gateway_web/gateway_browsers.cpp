@@ -97,7 +97,9 @@ std::unique_ptr<WebSocketHandler> GatewayBrowsers::open_session(const Credential
                              .excludes_page_tracks = is_guest && !identity.limits.is_director};
   for (const std::string& site_name : identity.limits.site_names)
     config.permitted_sites.push_back(make_site_id(site_name));
-  return hub_.open_session(std::move(config), std::move(notify), make_access_check(credential));
+  return hub_.open_session(std::move(config), std::move(notify), [is_valid = make_access_check(credential)] {
+    return is_valid() ? std::nullopt : std::optional(SessionEndReason::kAccessEnded);
+  });
 }
 
 }  // namespace viewcast

@@ -40,8 +40,8 @@ double compute_busy_share(Duration idle_time, Duration elapsed_time) {
 
 class ViewerHub::Session final : public WebSocketHandler {
  public:
-  Session(ViewerHub& hub, PeerId id, bool needs_pings, WebSocketNotifier notify, AccessCheck has_access)
-      : hub_(hub), id_(id), needs_pings_(needs_pings), notify_(std::move(notify)), has_access_(std::move(has_access)) {
+  Session(ViewerHub& hub, PeerId id, bool needs_pings, WebSocketNotifier notify, AccessCheck find_end_reason)
+      : hub_(hub), id_(id), needs_pings_(needs_pings), notify_(std::move(notify)), find_end_reason_(std::move(find_end_reason)) {
     hub_.sessions_.emplace(id_, this);
     hub_.request_turn();
   }
@@ -72,11 +72,11 @@ class ViewerHub::Session final : public WebSocketHandler {
   [[nodiscard]] bool is_closed() const override { return hub_.last_hop_.is_ended(id_); }
 
   void notify_server() const { notify_(); }
-  // True at most once.
-  bool poll_access_end() {
-    if (!has_access_ || has_access_()) return false;
-    has_access_ = nullptr;
-    return true;
+  // Returns a reason at most once.
+  std::optional<SessionEndReason> poll_access_end() {
+    const std::optional<SessionEndReason> reason = find_end_reason_ ? find_end_reason_() : std::nullopt;
+    if (reason) find_end_reason_ = nullptr;
+    return reason;
   }
 
  private:
@@ -84,7 +84,7 @@ class ViewerHub::Session final : public WebSocketHandler {
   PeerId id_;
   bool needs_pings_;
   WebSocketNotifier notify_;
-  AccessCheck has_access_;
+  AccessCheck find_end_reason_;
 };
 
 ViewerHub::ViewerHub(EventLoop& loop, LastHopConfig config, ReportHandler handle_report)
@@ -140,14 +140,14 @@ ViewerHubStatus ViewerHub::get_status() const {
 }
 
 std::unique_ptr<WebSocketHandler> ViewerHub::open_session(ViewerSessionConfig config, WebSocketNotifier notify,
-                                                          AccessCheck has_access) {
+                                                          AccessCheck find_end_reason) {
   if (drain_reason_) return refuse_session(*drain_reason_);
   const PeerId id = allocate_session_id();
   const bool needs_pings = config.location == SessionLocation::kByRoundTrip;
   if (const auto reason = last_hop_.open_session(read_process_clock(), id, std::move(config))) {
     return refuse_session(*reason);
   }
-  return std::make_unique<Session>(*this, id, needs_pings, std::move(notify), std::move(has_access));
+  return std::make_unique<Session>(*this, id, needs_pings, std::move(notify), std::move(find_end_reason));
 }
 
 std::unique_ptr<WebSocketHandler> ViewerHub::refuse_session(SessionEndReason reason, std::string_view text) const {
@@ -216,7 +216,7 @@ void ViewerHub::measure_load(TimePoint now) {
 
 void ViewerHub::check_access(TimePoint now) {
   for (const auto& [id, session] : sessions_) {
-    if (session->poll_access_end()) last_hop_.end_session(now, id, SessionEndReason::kAccessEnded);
+    if (const auto reason = session->poll_access_end()) last_hop_.end_session(now, id, *reason);
   }
 }
 

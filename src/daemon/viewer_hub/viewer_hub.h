@@ -34,8 +34,8 @@ class ViewerHub {
   // Called on the loop's thread.
   using ReportHandler = std::function<void(LastHopReport report)>;
   using Task = std::function<void(TimePoint now, LastHop& last_hop)>;
-  // Whether a session may continue. It is called on the loop's thread, and destroyed with the session.
-  using AccessCheck = std::function<bool()>;
+  // Why a session must end, if it must. It is called on the loop's thread, and destroyed with the session.
+  using AccessCheck = std::function<std::optional<SessionEndReason>()>;
 
   ViewerHub(EventLoop& loop, LastHopConfig config, ReportHandler handle_report);
 
@@ -57,9 +57,9 @@ class ViewerHub {
   [[nodiscard]] std::optional<SessionEndReason> find_refusal() const;
   // Whether a lack of CPU time delays new sessions, or has refused some that have yet to retry.
   [[nodiscard]] bool is_deferring_sessions() const;
-  // If the hub is full or drains, the handler sends the reason and closes. `has_access` may be empty.
+  // If the hub is full or drains, the handler sends the reason and closes. `find_end_reason` may be empty.
   std::unique_ptr<WebSocketHandler> open_session(ViewerSessionConfig config, WebSocketNotifier notify,
-                                                 AccessCheck has_access);
+                                                 AccessCheck find_end_reason);
   // The handler sends `reason` and `text`, as in encode_session_refusal, and closes.
   [[nodiscard]] std::unique_ptr<WebSocketHandler> refuse_session(SessionEndReason reason,
                                                                  std::string_view text = {}) const;

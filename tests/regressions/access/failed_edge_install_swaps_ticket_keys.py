@@ -40,4 +40,4 @@ def check_ticket_keys():
     return "new" in accepted_keys, 'that the tickets of "new" work', f"only those of {accepted_keys}"
 
 
-run_case(check_ticket_keys, expected_failure="deterministic")
+run_case(check_ticket_keys)

@@ -44,4 +44,4 @@ def check_withdrawn_token():
     return exit_codes["withdrawn"] != 0, "that only the new token works", actual
 
 
-run_case(check_withdrawn_token, expected_failure="deterministic")
+run_case(check_withdrawn_token)
