@@ -41,7 +41,11 @@ double compute_busy_share(Duration idle_time, Duration elapsed_time) {
 class ViewerHub::Session final : public WebSocketHandler {
  public:
   Session(ViewerHub& hub, PeerId id, bool needs_pings, WebSocketNotifier notify, AccessCheck find_end_reason)
-      : hub_(hub), id_(id), needs_pings_(needs_pings), notify_(std::move(notify)), find_end_reason_(std::move(find_end_reason)) {
+      : hub_(hub),
+        id_(id),
+        needs_pings_(needs_pings),
+        notify_(std::move(notify)),
+        find_end_reason_(std::move(find_end_reason)) {
     hub_.sessions_.emplace(id_, this);
     hub_.request_turn();
   }

@@ -25,7 +25,7 @@ struct HttpRequest {
 
   // Only the server sets these.
   std::optional<std::string> query;  // Without the "?".
-  bool is_forwarded = false;  // By a reverse proxy. client_address is then the result of find_forwarded_client.
+  bool is_forwarded = false;         // By a reverse proxy. client_address is then the result of find_forwarded_client.
   SocketAddress client_address;
   Duration queue_delay{};     // A lower bound on the time that the request has waited in the socket.
   bool is_abandoned = false;  // The client has closed at least its side of the connection.

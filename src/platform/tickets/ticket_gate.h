@@ -45,8 +45,8 @@ class TicketGate {
    private:
     TicketGate& gate_;
     const std::optional<Ticket> ticket_;
-    const std::string public_key_;         // The one that signed ticket_.
-    TicketSession session_;  // The gate's mutex guards it.
+    const std::string public_key_;  // The one that signed ticket_.
+    TicketSession session_;         // The gate's mutex guards it.
   };
 
   explicit TicketGate(TicketRules rules) { set_rules(std::move(rules)); }

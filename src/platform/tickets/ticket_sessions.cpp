@@ -54,7 +54,8 @@ void TicketSessions::end_excess_sessions(WallTime now, size_t limit) {
 void TicketSessions::end_one_session() {
   std::unordered_map<uint32_t, size_t> session_counts;
   for (const TicketSession* session : sessions_) ++session_counts[session->viewer_id];
-  auto session = std::ranges::find_if(sessions_, [&](const auto* entry) { return session_counts[entry->viewer_id] > 1; });
+  auto session =
+      std::ranges::find_if(sessions_, [&](const auto* entry) { return session_counts[entry->viewer_id] > 1; });
   const bool is_last_of_viewer = session == sessions_.end();
   if (is_last_of_viewer) session = std::ranges::min_element(sessions_, {}, &TicketSession::viewer_open_time);
   (*session)->access = is_last_of_viewer ? SessionAccess::kReplaced : SessionAccess::kEnded;

@@ -6,7 +6,8 @@
 //
 // Sessions may exceed the limit, by at most as many again, while the ticket has overlap time left. That time refills by
 // kSessionOverlap in each kOverlapInterval. Ending a session costs overlap time too, because the session runs until its
-// next check. A ticket that is kSessionOverlap in debt admits no session beyond its limit, so reconnecting shares nothing.
+// next check. A ticket that is kSessionOverlap in debt admits no session beyond its limit, so reconnecting shares
+// nothing.
 #pragma once
 
 #include <chrono>
@@ -52,7 +53,9 @@ class TicketSessions {
 
   [[nodiscard]] bool refuses_sessions(size_t limit) const;
   // Whether a new object would behave alike.
-  [[nodiscard]] bool is_unused() const { return sessions_.empty() && !had_excess_ && overlap_balance_ >= kSessionOverlap; }
+  [[nodiscard]] bool is_unused() const {
+    return sessions_.empty() && !had_excess_ && overlap_balance_ >= kSessionOverlap;
+  }
 
  private:
   void update_balance(WallTime now, size_t limit);

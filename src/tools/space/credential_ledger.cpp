@@ -134,7 +134,8 @@ std::vector<PeerCredential> CredentialLedger::merge_records(const std::set<Crede
       return !entry.is_revoked && entry.credential.identity == credential.identity;
     };
     const bool has_successor = is_revoked && valid_members.contains(credential.identity);
-    entries_.insert(has_successor ? std::ranges::find_if(entries_, is_successor) : entries_.end(), {credential, is_revoked});
+    entries_.insert(has_successor ? std::ranges::find_if(entries_, is_successor) : entries_.end(),
+                    {credential, is_revoked});
   };
   for (const PeerCredential& credential : credentials) {
     if (revoked_serials.contains(credential.serial) || !known_serials.insert(credential.serial).second) continue;

@@ -19,7 +19,8 @@ MachineAddresses list_addresses(const SpaceFile& space) {
   MachineAddresses addresses;
   for (const SiteDescription& site : space.sites)
     addresses[{Role::kGateway, site.file.gateway.layout.site_name}] = site.file.addresses.site_gateways;
-  for (const EdgeSiteDescription& site : space.audience.edge_sites) addresses[{Role::kEdge, site.name}] = site.addresses;
+  for (const EdgeSiteDescription& site : space.audience.edge_sites)
+    addresses[{Role::kEdge, site.name}] = site.addresses;
   return addresses;
 }
 
@@ -30,8 +31,8 @@ std::optional<std::string> find_bundled_address(const fs::path& bundle_directory
   fs::path credential_path;
   try {
     if (member.role == Role::kGateway) {
-      const GatewayFile file =
-          load_gateway_file(bundle_directory / get_gateway_bundle_path(member.site_name, member.index) / "gateway.toml");
+      const GatewayFile file = load_gateway_file(
+          bundle_directory / get_gateway_bundle_path(member.site_name, member.index) / "gateway.toml");
       addresses = file.addresses.site_gateways;
       credential_path = file.credential_file;
     } else {
@@ -68,8 +69,9 @@ std::vector<std::string> record_machines(const SpaceFile& space, const fs::path&
     records.emplace(credential.serial, addresses[member.index]);
     for (const std::string& holder : holders) {
       if (std::ranges::count(addresses, holder) > 0) continue;
-      warnings.push_back(fmt::format("{} is no longer listed for {}, but has the credential of {} until: {}",
- holder, member.site_name, format_identity(member), directory.format_revoke_command(member)));
+      warnings.push_back(fmt::format("{} is no longer listed for {}, but has the credential of {} until: {}", holder,
+                                     member.site_name, format_identity(member),
+                                     directory.format_revoke_command(member)));
     }
   }
   directory.record_machines(records);

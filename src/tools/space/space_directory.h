@@ -53,7 +53,9 @@ class SpaceDirectory {
   [[nodiscard]] bool is_copied_since(const std::filesystem::path& file) const;
   // Stores that each credential was bundled for the machine with that address.
   void record_machines(const std::multimap<CredentialSerial, std::string>& addresses);
-  [[nodiscard]] std::vector<std::string> list_machines(CredentialSerial serial) const { return history_.list_machines(serial); }
+  [[nodiscard]] std::vector<std::string> list_machines(CredentialSerial serial) const {
+    return history_.list_machines(serial);
+  }
 
   [[nodiscard]] const std::vector<std::string>& get_warnings() const { return warnings_; }
   [[nodiscard]] const CredentialLedger& get_ledger() const { return ledger_; }

@@ -1,6 +1,6 @@
 // What no signed record shows, one fact per line of history.txt. The space's directory has the birth times of its token
-// files and its authority, and the machines for which each credential was bundled. The bundles' directory has the tokens
-// that were replaced. Lines of any other kind are kept and ignored.
+// files and its authority, and the machines for which each credential was bundled. The bundles' directory has the
+// tokens that were replaced. Lines of any other kind are kept and ignored.
 #pragma once
 
 #include <set>

@@ -19,7 +19,8 @@ class TicketSessionsTest : public testing::Test {
   }
 
   void run_checks(milliseconds duration) {
-    for (const WallTime end_time = now_ + duration; now_ < end_time;) sessions_.end_excess_sessions(now_ += 500ms, limit_);
+    for (const WallTime end_time = now_ + duration; now_ < end_time;)
+      sessions_.end_excess_sessions(now_ += 500ms, limit_);
   }
 
   TicketSessions sessions_;

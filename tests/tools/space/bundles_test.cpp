@@ -108,8 +108,10 @@ TEST_F(EdgeBundlesTest, AnAudienceAddsEdgeBundlesAndChangesNoOther) {
 TEST_F(EdgeBundlesTest, WarnsOfARemovedMachinesCredentialUntilItIsRevoked) {
   const auto remove_first_edge = [&] {
     return bundle_audience(R"(["eu0.test:7400", "eu1.test:7401"]
-urls = ["https://eu0.test", )", R"(["eu1.test:7401"]
-urls = [)").warnings;
+urls = ["https://eu0.test", )",
+                           R"(["eu1.test:7401"]
+urls = [)")
+        .warnings;
   };
   const auto revoke_edge = [&](uint16_t index) {
     SpaceDirectory::open_space(root_ / "space").revoke_members(std::vector<Identity>{{Role::kEdge, "eu", index}});
@@ -126,7 +128,8 @@ urls = [)").warnings;
 
 TEST_F(EdgeBundlesTest, WarnsOfAReplacedGatewayButNotOfReorderedMachines) {
   bundle_audience();
-  const BundleReport report = bundle_audience(R"("eu0.test:7400", "eu1.test:7401")", R"("eu1.test:7401", "eu0.test:7400")");
+  const BundleReport report =
+      bundle_audience(R"("eu0.test:7400", "eu1.test:7401")", R"("eu1.test:7401", "eu0.test:7400")");
   EXPECT_THAT(report.warnings, testing::Each(testing::Not(HasSubstr("revoke"))));
   EXPECT_THAT(run_bundle("10.1.0.10:7400", "10.9.9.9:7400").warnings,
               testing::Contains(testing::ContainsRegex("^10.1.0.10:7400 .* revoke .* gateway nyc/0$")));
