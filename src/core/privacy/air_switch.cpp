@@ -46,7 +46,9 @@ void AirSwitch::receive_report(TimePoint now, PeerId peer, ByteSpan bytes) {
   if (!report) return;
   if (replica_.merge_report(now, *report)) {
     if (const Peer& entry = context_.peers.at(peer); entry.is_client()) record_source(entry, *report);
-    reports_.at(peer) = std::move(report);
+    const uint64_t query_number = report->query_number;
+    const std::optional<AirReport> previous_report = std::exchange(reports_.at(peer), std::move(report));
+    if (query_number != (previous_report ? previous_report->query_number : 0)) send_report(now, peer);
   } else {
     ++context_.rejections.malformed_message_count;
   }
@@ -136,6 +138,8 @@ void AirSwitch::send_report(TimePoint now, PeerId peer) {
   AirReport report = replica_.make_report(now, phase_);
   report.join_delay = get_join_delay();
   report.is_stored = stored_ledger_ == report.history.ledger;
+  if (const std::optional<AirReport>& query = reports_.at(peer); query && context_.peers.at(peer).is_client())
+    report.query_number = query->query_number;
   context_.send_state(now, peer, Topic::kAirReport, report);
 }
 

@@ -56,10 +56,12 @@ struct AirReport {
   bool is_stored = false;             // The ledger is on the sending gateway's disk.
   uint64_t dialed_address_count = 0;  // How many gateway addresses the sending publisher has.
   Duration join_delay{};  // From an `on` until the first frame that the sending gateway can get to every site.
+  // A publisher raises it to ask for the present state. A gateway repeats the last one of the recipient.
+  uint64_t query_number = 0;
 
   static auto tie_fields(auto& self) {
     return std::tie(self.history, self.on_air_durations, self.phase, self.is_stored, self.dialed_address_count,
-                    self.join_delay);
+                    self.join_delay, self.query_number);
   }
 };
 

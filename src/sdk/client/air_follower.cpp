@@ -29,7 +29,20 @@ void AirFollower::receive_report(TimePoint now, PeerId gateway, ByteSpan bytes) 
   if (!report || !replica_.merge_report(now, *report)) return;
   gateways_[gateway] = std::clamp<Duration>(report->join_delay, 0us, kMaxJoinDelay);
   is_informed_ |= report->phase == ProcessPhase::kRunning;
+  if (report->phase == ProcessPhase::kRunning && report->query_number == query_number_) verified_time_ = query_time_;
   if (replica_.get_revision() != previous_revision) send_reports(now);
+}
+
+InputPrivacy AirFollower::poll_input_privacy(TimePoint now, TimePoint input_time,
+                                             std::optional<uint16_t> camera_index) {
+  if (is_informed_ && input_time <= verified_time_)
+    return replica_.is_private(camera_index, input_time) ? InputPrivacy::kPrivate : InputPrivacy::kPublic;
+  if (verified_time_ == query_time_ && now > query_time_) {
+    ++query_number_;
+    query_time_ = now;
+    send_reports(now);
+  }
+  return InputPrivacy::kUndecided;
 }
 
 Duration AirFollower::get_join_delay() const {
@@ -43,6 +56,7 @@ void AirFollower::report_closure(TimePoint now) {
 void AirFollower::send_reports(TimePoint now) {
   AirReport report = replica_.make_report(now, phase_);
   report.dialed_address_count = dialed_address_count_;
+  report.query_number = query_number_;
   for (const PeerId gateway : std::views::keys(gateways_))
     transport_.set_state(now, gateway, Topic::kAirReport, encode_message(report));
 }

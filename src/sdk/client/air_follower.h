@@ -3,6 +3,10 @@
 //
 // Data is checked when it is published and again when it is sent, because a new publisher learns only from its first
 // gateway since when the site has been on the air.
+//
+// A gateway judges a message by its capture time and its site alone. That misses a message that derives from an earlier
+// input, or from one camera's frame. The publisher must judge that input itself, and its copy may be stale after a
+// pause or a cut. So poll_input_privacy first asks a gateway for the present state.
 #pragma once
 
 #include <array>
@@ -10,6 +14,7 @@
 
 #include "core/link/transport.h"
 #include "core/wire/air_replica.h"
+#include "sdk/client/input_privacy.h"
 
 namespace viewcast {
 
@@ -29,6 +34,9 @@ class AirFollower {
   [[nodiscard]] bool is_private(TimePoint earliest_capture_time) const {
     return !is_informed_ || replica_.is_private(camera_index_, earliest_capture_time);
   }
+  // Returns kUndecided, and sends a query unless one is pending, until a gateway has answered a query that was sent at
+  // or after input_time. An empty camera_index stands for the site's tracks.
+  InputPrivacy poll_input_privacy(TimePoint now, TimePoint input_time, std::optional<uint16_t> camera_index);
   [[nodiscard]] uint32_t get_off_digest() const { return replica_.get_off_digest(); }
   // Frames stay private for this long after an `on`, because other sites could not get them within the deadline.
   [[nodiscard]] Duration get_join_delay() const;
@@ -43,6 +51,9 @@ class AirFollower {
   AirReplica replica_;
   ProcessPhase phase_ = ProcessPhase::kRunning;
   bool is_informed_ = false;
+  uint64_t query_number_ = 0;
+  TimePoint query_time_ = kDistantPast;     // Of the last query.
+  TimePoint verified_time_ = kDistantPast;  // Of the last answered one. The copy has every command until then.
 };
 
 // Finds the oldest picture that a frame reveals. An inter-coded frame reveals every picture since its key frame, and a

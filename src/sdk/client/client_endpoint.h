@@ -52,6 +52,7 @@ class ClientEndpoint : public Endpoint, protected TransportListener {
   [[nodiscard]] Transport& get_transport() { return transport_; }
   [[nodiscard]] const Transport& get_transport() const { return transport_; }
   [[nodiscard]] const AirFollower& get_air_follower() const { return air_follower_; }
+  [[nodiscard]] AirFollower& get_air_follower() { return air_follower_; }
   [[nodiscard]] const Identity& get_identity() const;
   [[nodiscard]] bool is_gateway(PeerId peer) const;
   // Whether a gateway has recently deferred the handshake for lack of CPU time.

@@ -268,6 +268,15 @@ bool viewcast::is_site_off_air(viewcast_track_client& client) {
   return client.endpoint.is_off_air();
 }
 
+InputPrivacy viewcast::poll_input_privacy(viewcast_track_client& client, Duration input_time,
+                                          std::optional<uint16_t> camera_index) {
+  auto lock = client.endpoint.lock_state();
+  const InputPrivacy privacy = client.endpoint.poll_input_privacy(input_time, camera_index);
+  lock.unlock();
+  if (privacy == InputPrivacy::kUndecided) client.socket_host.run_turn();
+  return privacy;
+}
+
 uint64_t viewcast::count_unacknowledged_messages(viewcast_track_client& client) {
   const auto lock = client.endpoint.lock_state();
   return client.endpoint.count_unacknowledged_messages();
@@ -282,8 +291,9 @@ TimePoint viewcast::get_last_message_capture_time(viewcast_track_client& client)
 }
 
 viewcast_result viewcast::publish_private_message(viewcast_track_client& client, ByteSpan payload,
-                                                  int64_t capture_time_us) {
-  return publish_message(&client, payload.data(), payload.size(), capture_time_us, 0, /*is_private=*/true);
+                                                  int64_t capture_time_us, int64_t capture_time_error_us) {
+  return publish_message(&client, payload.data(), payload.size(), capture_time_us, capture_time_error_us,
+                         /*is_private=*/true);
 }
 
 viewcast_result viewcast::set_backdated_subscriptions(viewcast_track_client& client,

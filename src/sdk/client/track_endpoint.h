@@ -35,6 +35,9 @@ class TrackEndpoint final : public ClientEndpoint, private GatewayChannel {
   // Whether the active gateway is responsive, and has answered a publisher's declaration.
   [[nodiscard]] bool is_connected() const;
   [[nodiscard]] bool is_off_air() const { return get_air_follower().is_informed() && get_air_follower().is_off_air(); }
+  InputPrivacy poll_input_privacy(Duration input_time, std::optional<uint16_t> camera_index) {
+    return get_air_follower().poll_input_privacy(get_time(), from_api_time_us(input_time.count()), camera_index);
+  }
   [[nodiscard]] Duration get_space_deadline() const { return deadline_; }
   [[nodiscard]] uint64_t count_unacknowledged_messages() const {
     return publisher_ ? publisher_->count_unacknowledged_messages() : 0;

@@ -29,8 +29,9 @@ void MusicPlayer::add_request(Request request) {
   }
 }
 
-void MusicPlayer::record_error(const std::string& error) {
+void MusicPlayer::record_error(const std::string& error, std::optional<Duration> public_input_time) {
   error_ = error;
+  error_input_time_ = public_input_time;
   ++error_count_;
   ++revision_;
 }
@@ -83,7 +84,7 @@ bool MusicPlayer::complete_request(QueuedRequest& request, Duration space_time) 
   request.on_result({});
   return true;
 } catch (const InputError& error) {
-  record_error(error.what());
+  record_error(error.what(), request.public_input_time);
   request.on_result(error_);
   return true;
 }

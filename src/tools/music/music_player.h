@@ -20,6 +20,7 @@ struct Request {
   std::optional<Duration> space_time;
   // Called once the command has applied or failed. `error` is empty after a success.
   std::function<void(const std::string& error)> on_result;
+  std::optional<Duration> public_input_time;  // As in get_error_input_time.
 };
 
 class MusicPlayer {
@@ -34,7 +35,7 @@ class MusicPlayer {
   // Throws InputError if kMaxRequestCount requests wait.
   void add_request(Request request);
   // Shows the error of a command in the status.
-  void record_error(const std::string& error);
+  void record_error(const std::string& error, std::optional<Duration> public_input_time);
   // Returns the next sample_count samples per channel. The first of them plays at space_time.
   std::vector<int16_t> render_block(Duration space_time, int64_t sample_count);
   // As render_block, without the samples.
@@ -52,6 +53,10 @@ class MusicPlayer {
   // The object that docs/music.md describes, for the next sample. It lists one piece, so that it stays small, and
   // successive values of status_index list them all.
   [[nodiscard]] nlohmann::json get_status(size_t status_index = 0) const;
+  [[nodiscard]] bool has_error() const { return !error_.empty(); }
+  // The status's error quotes its command. This is when that command was given, on the clock of the client library. It
+  // is empty if the command is known to be private, or was given before a restart.
+  [[nodiscard]] std::optional<Duration> get_error_input_time() const { return error_input_time_; }
   // For a person. The second has a line for each piece. It throws InputError.
   [[nodiscard]] std::string describe_state() const;
   [[nodiscard]] std::string describe_pieces();
@@ -86,6 +91,7 @@ class MusicPlayer {
   std::filesystem::path loading_path_;
   uint64_t revision_ = 0;
   std::string error_;  // Of the last command.
+  std::optional<Duration> error_input_time_;
   uint64_t error_count_ = 0;
 };
 

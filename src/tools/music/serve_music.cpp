@@ -72,7 +72,7 @@ class MusicServer {
       const int64_t expired_count = std::max<int64_t>(0, (read_api_clock() - capture_time - deadline) / kBlockDuration);
       player_.skip_block(get_render_time(capture_time), audio::to_sample_count(expired_count * kBlockDuration));
       capture_time += expired_count * kBlockDuration;
-      if (expired_count > 0) next_status_.clear();
+      if (expired_count > 0) next_status_ = {};
       space_offset_ = space_clock_.read_offset(publisher_);
       receive_commands();
       publish_block(capture_time);
@@ -82,6 +82,11 @@ class MusicServer {
   }
 
  private:
+  struct Status {
+    std::string text;  // Empty in a block without a status.
+    bool is_private = false;
+  };
+
   // The space time of the first sample that is rendered for the block of capture_time. See publish_block.
   [[nodiscard]] Duration get_render_time(Duration capture_time) const {
     return capture_time + lead_ + space_offset_ + encoder_.get_lookahead();
@@ -112,7 +117,7 @@ class MusicServer {
         throw InputError(fmt::format("{}: the player's addresses start with {}",
                                      osc::format_untrusted_text(message.get_address()), kCommandPrefix));
       }
-      add_command(message, "this machine", datagram.source);
+      add_command(message, "this machine", datagram.source, datagram.arrival_time);
     }
   } catch (const InputError& error) {
     report_result("this machine", datagram.source, error.what());
@@ -127,6 +132,9 @@ class MusicServer {
       return;  // A cue for another program, or one that bridges refuse too.
     }
     const Duration age = read_api_clock() - Duration(cue.capture_time_us);
+    const auto public_input_time = is_last_message_private(*subscriber_->get_handle())
+                                       ? std::nullopt
+                                       : std::optional(Duration(cue.capture_time_us - cue.capture_time_error_us));
     for (const osc::Message& message : messages) {
       if (!message.get_address().starts_with(kCommandPrefix)) continue;
       try {
@@ -134,9 +142,9 @@ class MusicServer {
           throw InputError(fmt::format("{} arrived {:.0f} s late, and was not applied",
                                        osc::format_untrusted_text(message.get_address()), to_seconds(age)));
         }
-        add_command(message, cue.track, std::nullopt);
+        add_command(message, cue.track, std::nullopt, public_input_time);
       } catch (const InputError& error) {
-        player_.record_error(error.what());
+        player_.record_error(error.what(), public_input_time);
         report_result(cue.track, std::nullopt, error.what());
       }
     }
@@ -145,12 +153,13 @@ class MusicServer {
   // A bridge's missing cues may all have been for other programs, so only a page's show in the status.
   void report_gap(const viewcast_track_message& gap) {
     const std::string error = describe_gap(gap);
-    if (std::string_view(gap.track).ends_with(kPageTrackSuffix)) player_.record_error(error);
+    if (std::string_view(gap.track).ends_with(kPageTrackSuffix)) player_.record_error(error, read_api_clock());
     report_result(gap.track, std::nullopt, error);
   }
 
   // `sender` gets one answer: at once for a command with a time, and otherwise when the command has applied.
-  void add_command(const osc::Message& message, const std::string& origin, std::optional<SocketAddress> sender) {
+  void add_command(const osc::Message& message, const std::string& origin, std::optional<SocketAddress> sender,
+                   std::optional<Duration> public_input_time) {
     const Command command = parse_command(message);
     if (command.action == Action::kStatus) {
       if (sender) send_answer(*sender, kAnswerAddress, player_.describe_state() + player_.describe_pieces());
@@ -159,7 +168,8 @@ class MusicServer {
     player_.add_request({.command = command,
                          .space_time = message.space_time,
                          .on_result = std::bind_front(&MusicServer::report_result, this, origin,
-                                                      message.space_time ? std::nullopt : sender)});
+                                                      message.space_time ? std::nullopt : sender),
+                         .public_input_time = public_input_time});
     if (message.space_time) report_result(origin, sender, {});
   }
 
@@ -182,13 +192,13 @@ class MusicServer {
     const Duration render_time = get_render_time(capture_time);
     std::vector<int16_t> samples =
         player_.render_block(render_time, audio::to_sample_count(kBlockDuration - lookahead));
-    const std::string status = std::exchange(next_status_, poll_status(capture_time + kBlockDuration));
+    const Status status = std::exchange(next_status_, poll_status(capture_time + kBlockDuration));
     std::ranges::copy(player_.render_block(render_time + kBlockDuration - lookahead, audio::to_sample_count(lookahead)),
                       std::back_inserter(samples));
     const ByteVector message =
-        audio::encode_music_message({.lead = lead_, .status = status, .packet = encoder_.encode_samples(samples)});
+        audio::encode_music_message({.lead = lead_, .status = status.text, .packet = encoder_.encode_samples(samples)});
     std::string warning;
-    if (!publish_or_drop_message(publisher_, message, capture_time.count())) {
+    if (!publish_or_drop_message(publisher_, message, capture_time.count(), 0, status.is_private)) {
       warning = fmt::format("warning: the music is not sent: {}", viewcast_get_last_error());
     } else if (publisher_.get_connection_error() != nullptr) {
       warning = "warning: the music is not sent, because no gateway answers";
@@ -200,17 +210,28 @@ class MusicServer {
   }
 
   // Returns the status if it is due. A flood of commands, as from a fader, stays within kStatusBitsPerSecond.
-  std::string poll_status(Duration capture_time) {
+  Status poll_status(Duration capture_time) {
     const bool is_changed = player_.get_revision() != sent_revision_;
     if (capture_time < (is_changed ? status_rate_time_ : std::max(status_rate_time_, status_time_ + kStatusPeriod)))
       return {};
-    std::string text =
-        player_.get_status(status_count_++).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+    const InputPrivacy privacy = poll_error_privacy();
+    if (privacy == InputPrivacy::kUndecided) return {};
+    // On the air, the block must reach the other sites, so its status omits a private error.
+    const bool is_private = privacy == InputPrivacy::kPrivate && is_site_off_air(*publisher_.get_handle());
+    nlohmann::json status = player_.get_status(status_count_++);
+    if (privacy == InputPrivacy::kPrivate && !is_private) status["error"] = "";
+    std::string text = status.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
     sent_revision_ = player_.get_revision();
     status_time_ = capture_time;
     status_rate_time_ = std::max(status_rate_time_, capture_time - kStatusPeriod) +
                         BitRate::from_bps(kStatusBitsPerSecond).get_transfer_time(static_cast<double>(text.size()));
-    return text;
+    return {std::move(text), is_private};
+  }
+
+  InputPrivacy poll_error_privacy() {
+    if (!player_.has_error()) return InputPrivacy::kPublic;
+    const std::optional<Duration> input_time = player_.get_error_input_time();
+    return input_time ? poll_input_privacy(*publisher_.get_handle(), *input_time) : InputPrivacy::kPrivate;
   }
 
   ServeOptions options_;
@@ -224,7 +245,7 @@ class MusicServer {
   osc::SpaceClockOffset space_clock_;
   Duration space_offset_{};
   Duration lead_{};
-  std::string next_status_;
+  Status next_status_;
   size_t status_count_ = 0;
   uint64_t sent_revision_ = 0;
   Duration status_time_ = kDistantPast.time_since_epoch();       // Of the last status.

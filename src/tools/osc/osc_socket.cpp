@@ -3,11 +3,15 @@
 #include <fmt/core.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
+#include <chrono>
+#include <cstring>
 
 #include "core/base/error.h"
 #include "platform/runtime/address_text.h"
 #include "platform/runtime/native_address.h"
+#include "platform/runtime/process_clock.h"
 
 namespace viewcast::osc {
 namespace {
@@ -20,6 +24,21 @@ int get_family(const SocketAddress& address) {
   return address.is_ipv4() ? AF_INET : AF_INET6;
 }
 
+// In this order, a preemption between the two readings makes a datagram look older, never newer.
+Duration read_wall_offset() {
+  const TimePoint now = read_process_clock();
+  return std::chrono::floor<Duration>(std::chrono::system_clock::now().time_since_epoch()) - now.time_since_epoch();
+}
+
+// Returns the kernel's time of arrival, which is on the wall clock.
+Duration read_timestamp(const msghdr& header) {
+  const cmsghdr* control = CMSG_FIRSTHDR(&header);
+  VIEWCAST_ASSERT(control != nullptr && control->cmsg_type == SCM_TIMESTAMP);
+  timeval time{};
+  std::memcpy(&time, CMSG_DATA(control), sizeof(time));
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_usec);
+}
+
 }  // namespace
 
 SocketAddress resolve_osc_address(const std::string& text) {
@@ -29,7 +48,12 @@ SocketAddress resolve_osc_address(const std::string& text) {
 
 Socket::Socket(int family)
     : family_(family),
-      descriptor_(check_system_call(socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket")) {}
+      descriptor_(check_system_call(socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket")),
+      drain_time_(read_api_clock()),
+      drained_wall_offset_(read_wall_offset()) {
+  const int is_enabled = 1;
+  check_system_call(setsockopt(get_descriptor(), SOL_SOCKET, SO_TIMESTAMP, &is_enabled, sizeof(int)), "SO_TIMESTAMP");
+}
 
 Socket::Socket(const SocketAddress& local_address) : Socket(get_family(local_address)) {
   check_system_call(setsockopt(get_descriptor(), SOL_SOCKET, SO_RCVBUF, &kReceiveBufferSize, sizeof(int)), "SO_RCVBUF");
@@ -53,11 +77,30 @@ Socket Socket::connect_to(const SocketAddress& peer) {
 std::optional<Datagram> Socket::poll_datagram() {
   std::array<uint8_t, kMaxDatagramSize> buffer;
   NativeAddress source{};
-  socklen_t source_size = sizeof(source);
-  const ssize_t size = recvfrom(get_descriptor(), buffer.data(), buffer.size(), 0, &source.generic, &source_size);
-  if (size < 0 && errno == EAGAIN) return std::nullopt;
-  return Datagram{.bytes = {buffer.begin(), buffer.begin() + check_system_call(size, "recvfrom")},
-                  .source = from_native_address(source)};
+  iovec vector{.iov_base = buffer.data(), .iov_len = buffer.size()};
+  alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(timeval))> control{};
+  msghdr header{.msg_name = &source,
+                .msg_namelen = sizeof(source),
+                .msg_iov = &vector,
+                .msg_iovlen = 1,
+                .msg_control = control.data(),
+                .msg_controllen = control.size()};
+  const Duration start_time = read_api_clock();
+  const Duration wall_offset = read_wall_offset();
+  const ssize_t size = recvmsg(get_descriptor(), &header, 0);
+  if (size < 0 && errno == EAGAIN) {
+    drain_time_ = start_time;
+    drained_wall_offset_ = wall_offset;
+    return std::nullopt;
+  }
+  check_system_call(size, "recvmsg");
+  // If the wall clock has stepped since the socket was empty, the larger offset gives the earlier of the possible
+  // times.
+  const TimePoint arrival_time(read_timestamp(header) - std::max(wall_offset, drained_wall_offset_));
+  drain_time_ = std::clamp(to_api_time(arrival_time), drain_time_, read_api_clock());
+  return Datagram{.bytes = {buffer.begin(), buffer.begin() + size},
+                  .source = from_native_address(source),
+                  .arrival_time = drain_time_};
 }
 
 std::error_code Socket::send_datagram(ByteSpan bytes, const SocketAddress& destination) {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/base/error.h"
 #include "tools/music/music_command.h"
@@ -46,8 +47,8 @@ Duration CueInput::read_arrival_time(Duration space_now) {
   return last_arrival_time_;
 }
 
-void CueInput::add_packet(Duration now, Duration space_offset, ByteSpan packet) {
-  std::vector<Message> messages = split_packet(packet, now + space_offset);
+void CueInput::add_packet(Duration arrival_time, Duration space_offset, ByteSpan packet) {
+  std::vector<Message> messages = split_packet(packet, arrival_time + space_offset);
   std::erase_if(messages, is_own_report);
   if (messages.empty()) return;
   if (packet.size() > kMaxPacketSize)
@@ -57,7 +58,7 @@ void CueInput::add_packet(Duration now, Duration space_offset, ByteSpan packet) 
   const bool is_delayed = delay_ > 0s && std::ranges::none_of(messages, [](const Message& message) {
                             return message.space_time.has_value();
                           });
-  const Duration default_time = read_arrival_time(now + space_offset) + (is_delayed ? delay_ : 0s);
+  const Duration default_time = read_arrival_time(arrival_time + space_offset) + (is_delayed ? delay_ : 0s);
   ScheduledTakes take_commands;
   for (const Message& message : messages) {
     const std::string_view address = message.get_address();
@@ -65,15 +66,18 @@ void CueInput::add_packet(Duration now, Duration space_offset, ByteSpan packet) 
       music::parse_command(message);
     } else if (address == kTakeStartAddress || address == kTakeStopAddress) {
       if (const std::optional<std::string> label = read_take_label(message))
-        take_commands.emplace(message.space_time.value_or(default_time),
-                              address == kTakeStartAddress ? label : std::nullopt);
+        take_commands.emplace(
+            message.space_time.value_or(default_time),
+            TakeCommand{.label = address == kTakeStartAddress ? label : std::nullopt, .arrival_time = arrival_time});
     } else if (address.starts_with(kReservedPrefix)) {
       throw InputError(fmt::format("{}: unknown command; expected {}COMMAND, {} or {}", format_untrusted_text(address),
                                    music::kCommandPrefix, kTakeStartAddress, kTakeStopAddress));
     }
   }
+  queue_due_takes(arrival_time, space_offset);
+  queue_cue({is_delayed ? encode_bundle(packet, default_time) : ByteVector(packet.begin(), packet.end()), arrival_time,
+             arrival_time});
   add_scheduled_takes(std::move(take_commands));
-  cues_.push_back({is_delayed ? encode_bundle(packet, default_time) : ByteVector(packet.begin(), packet.end()), now});
 }
 
 void CueInput::add_scheduled_takes(ScheduledTakes takes) {
@@ -81,17 +85,43 @@ void CueInput::add_scheduled_takes(ScheduledTakes takes) {
   take_commands_.merge(takes);
 }
 
-Duration CueInput::publish_cues(Duration now, Duration space_offset,
-                                const std::function<bool(ByteSpan payload, Duration capture_time)>& publish_cue) {
-  while (!take_commands_.empty() && take_commands_.begin()->first <= now + space_offset) {
-    const std::optional<std::string> label = take_commands_.extract(take_commands_.begin()).mapped();
+void CueInput::queue_cue(Cue cue) {
+  cue.capture_time = last_capture_time_ = std::max(cue.capture_time, last_capture_time_);
+  cues_.push_back(std::move(cue));
+}
+
+void CueInput::queue_due_takes(Duration time, Duration space_offset) {
+  while (!take_commands_.empty() && take_commands_.begin()->first <= time + space_offset) {
+    const Duration due_time = take_commands_.begin()->first - space_offset;
+    const TakeCommand take = take_commands_.extract(take_commands_.begin()).mapped();
     ++revision_;
     const std::string text =
-        takes::format_take_cue(label ? std::optional(takes::make_take_name(*label)) : std::nullopt);
-    cues_.push_back({{text.begin(), text.end()}, now});
+        takes::format_take_cue(take.label ? std::optional(takes::make_take_name(*take.label)) : std::nullopt);
+    queue_cue({{text.begin(), text.end()}, due_time, take.arrival_time, take.privacy});
   }
-  while (!cues_.empty() && publish_cue(cues_.front().payload, cues_.front().arrival_time)) cues_.pop_front();
-  if (!cues_.empty()) return now + kRetryInterval;
+}
+
+bool CueInput::update_take_privacy(const Publisher& publisher) {
+  for (TakeCommand& take : std::views::values(take_commands_)) {
+    if (take.privacy != InputPrivacy::kUndecided) continue;
+    take.privacy = publisher.poll_privacy(take.arrival_time);
+    if (take.privacy == InputPrivacy::kUndecided) return false;
+    ++revision_;
+  }
+  return true;
+}
+
+Duration CueInput::publish_cues(Duration drain_time, Duration space_offset, const Publisher& publisher) {
+  queue_due_takes(drain_time, space_offset);
+  for (; !cues_.empty(); cues_.pop_front()) {
+    Cue& cue = cues_.front();
+    if (cue.privacy == InputPrivacy::kUndecided && cue.capture_time > cue.arrival_time) {
+      cue.privacy = publisher.poll_privacy(cue.arrival_time);
+      if (cue.privacy == InputPrivacy::kUndecided) break;
+    }
+    if (!publisher.publish_cue(cue.payload, cue.capture_time, cue.privacy == InputPrivacy::kPrivate)) break;
+  }
+  if (!update_take_privacy(publisher) || !cues_.empty()) return drain_time + kRetryInterval;
   return take_commands_.empty() ? Duration::max() : take_commands_.begin()->first - space_offset;
 }
 

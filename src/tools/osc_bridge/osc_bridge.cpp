@@ -28,6 +28,8 @@ constexpr const char* kTrackName = "cues";
 constexpr Duration kExitDelay = 1s;
 // Bounds the delay of a cue that is due during a flood.
 constexpr int kMaxPacketsPerTurn = 100;
+// The library refuses a capture time that is an hour old. An older cue is private, since it cannot state its true time.
+constexpr Duration kMaxCueAge = 50min;
 
 FileDescriptor open_signal_descriptor() {
   block_signals({SIGTERM, SIGINT});
@@ -143,7 +145,7 @@ class Bridge {
     Duration next_time = read_api_clock() + kStatusInterval;
     if (publisher_ && socket_) {
       receive_packets(*socket_);
-      next_time = std::min(next_time, publish_cues(publisher_->client));
+      next_time = std::min(next_time, publish_cues(publisher_->client, socket_->get_drain_time()));
       publisher_->log.record_state(publisher_->client);
       const bool is_off_air = is_site_off_air(*publisher_->client.get_handle());
       if (std::exchange(is_off_air_, is_off_air) != is_off_air)
@@ -174,18 +176,20 @@ class Bridge {
       const std::optional<Datagram> datagram = socket.poll_datagram();
       if (!datagram) return;
       try {
-        input_.add_packet(read_api_clock(), space_offset_, datagram->bytes);
+        input_.add_packet(datagram->arrival_time, space_offset_, datagram->bytes);
       } catch (const InputError& error) {
         report_error(fmt::format("from {}: {}", format_socket_address(datagram->source), error.what()));
       }
     }
   }
 
-  Duration publish_cues(TrackClient& client) {
-    const Duration now = read_api_clock();
-    return input_.publish_cues(now, space_offset_, [&](ByteSpan payload, Duration capture_time) {
-      return publish_or_drop_message(client, payload, capture_time.count());
-    });
+  Duration publish_cues(TrackClient& client, Duration drain_time) {
+    const auto publish_cue = [&](ByteSpan payload, Duration capture_time, bool is_private) {
+      const Duration stated_time = std::max(capture_time, read_api_clock() - kMaxCueAge);
+      return publish_or_drop_message(client, payload, stated_time.count(), 0, is_private || stated_time > capture_time);
+    };
+    const auto poll_privacy = [&](Duration time) { return poll_input_privacy(*client.get_handle(), time); };
+    return input_.publish_cues(drain_time, space_offset_, {publish_cue, poll_privacy});
   }
 
   void receive_cues(TrackClient& client) {

@@ -14,8 +14,11 @@ nlohmann::json format_timed_cues(const TimedCues& cues) {
   nlohmann::json root{{"messages", nlohmann::json::array()}, {"takes", nlohmann::json::array()}};
   for (const auto& [time, bytes] : cues.messages)
     root["messages"].push_back({{"space_time_us", time.count()}, {"bytes", nlohmann::json::binary(bytes)}});
-  for (const auto& [time, label] : cues.takes)
-    root["takes"].push_back({{"space_time_us", time.count()}, {"label", label ? nlohmann::json(*label) : nullptr}});
+  for (const auto& [time, take] : cues.takes) {
+    root["takes"].push_back({{"space_time_us", time.count()},
+                             {"label", take.label ? nlohmann::json(*take.label) : nullptr},
+                             {"is_public", take.privacy == InputPrivacy::kPublic}});
+  }
   return root;
 }
 
@@ -29,7 +32,10 @@ TimedCues parse_timed_cues(const nlohmann::json& root) {
   for (const nlohmann::json& entry : root.at("takes")) {
     const nlohmann::json& label = entry.at("label");
     if (!label.is_null()) takes::make_take_name(label.get<std::string>());  // Throws for a bad label.
-    cues.takes.emplace(read_time(entry), label.is_null() ? std::nullopt : std::optional(label.get<std::string>()));
+    cues.takes.emplace(
+        read_time(entry),
+        TakeCommand{.label = label.is_null() ? std::nullopt : std::optional(label.get<std::string>()),
+                    .privacy = entry.at("is_public").get<bool>() ? InputPrivacy::kPublic : InputPrivacy::kPrivate});
   }
   return cues;
 }

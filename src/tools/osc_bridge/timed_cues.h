@@ -7,12 +7,21 @@
 
 #include "core/base/bytes.h"
 #include "core/base/units.h"
+#include "sdk/client/input_privacy.h"
 
 namespace viewcast::osc {
 
 using ScheduledMessages = std::multimap<Duration, ByteVector>;
-// The label of a take to start, or nothing to stop it.
-using ScheduledTakes = std::multimap<Duration, std::optional<std::string>>;
+
+struct TakeCommand {
+  std::optional<std::string> label;  // Of a take to start, or nothing to stop it.
+  InputPrivacy privacy = InputPrivacy::kUndecided;
+  Duration arrival_time{};  // On the clock of the client library. It is not stored.
+
+  bool operator==(const TakeCommand&) const = default;
+};
+
+using ScheduledTakes = std::multimap<Duration, TakeCommand>;
 
 struct TimedCues {
   ScheduledMessages messages;  // Of CueOutput.
@@ -24,7 +33,7 @@ struct TimedCues {
 };
 
 nlohmann::json format_timed_cues(const TimedCues& cues);
-// Throws InputError or nlohmann::json::exception.
+// A take command whose privacy was undecided becomes private. Throws InputError or nlohmann::json::exception.
 TimedCues parse_timed_cues(const nlohmann::json& root);
 
 }  // namespace viewcast::osc

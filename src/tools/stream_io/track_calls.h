@@ -4,6 +4,7 @@
 #include "core/base/bytes.h"
 #include "core/base/error.h"
 #include "core/base/units.h"
+#include "sdk/client/track_inspection.h"
 #include "viewcast/tracks.hpp"
 
 namespace viewcast {
@@ -38,11 +39,14 @@ inline std::string describe_gap(const viewcast_track_message& gap) {
                                                       : " cues were withheld, because their site was off the air");
 }
 
-// Returns false for VIEWCAST_ERROR_LIMIT, whose message viewcast_get_last_error has.
+// Returns false for VIEWCAST_ERROR_LIMIT, whose message viewcast_get_last_error has. With is_private, the message stays
+// inside the studio.
 inline bool publish_or_drop_message(TrackClient& client, ByteSpan payload, int64_t capture_time_us,
-                                    int64_t capture_time_error_us = 0) {
-  const viewcast_result result = viewcast_track_client_publish_message_with_error(
-      client.get_handle(), payload.data(), payload.size(), capture_time_us, capture_time_error_us);
+                                    int64_t capture_time_error_us = 0, bool is_private = false) {
+  const viewcast_result result =
+      is_private ? publish_private_message(*client.get_handle(), payload, capture_time_us, capture_time_error_us)
+                 : viewcast_track_client_publish_message_with_error(client.get_handle(), payload.data(), payload.size(),
+                                                                    capture_time_us, capture_time_error_us);
   return result != VIEWCAST_ERROR_LIMIT && detail::check_result(result);
 }
 

@@ -4,6 +4,10 @@
 #include <gtest/gtest.h>
 #include <poll.h>
 
+#include <thread>
+
+#include "platform/runtime/process_clock.h"
+
 namespace viewcast::osc {
 namespace {
 
@@ -18,6 +22,27 @@ TEST(OscSocketTest, SendsToABroadcastAddress) {
   pollfd descriptor{.fd = listener.get_descriptor(), .events = POLLIN};
   ASSERT_EQ(poll(&descriptor, 1, 60'000), 1);
   EXPECT_EQ(listener.poll_datagram().value().bytes, ByteVector{1});
+}
+
+TEST(OscSocketTest, DatesADatagramByItsArrivalAndNotByItsRead) {
+  Socket listener(resolve_osc_address("0"));
+  Socket sender = Socket::connect_to(listener.get_local_address());
+  // The kernel enables timestamps in a deferred task, and dates earlier datagrams by their read.
+  Duration arrival_time = Duration::max();
+  Duration readable_time{};
+  for (int attempt = 0; attempt < 500 && arrival_time > readable_time + 5ms; ++attempt) {
+    ASSERT_FALSE(listener.poll_datagram());
+    const Duration drain_time = listener.get_drain_time();
+    ASSERT_FALSE(sender.send_datagram(ByteVector{1}, listener.get_local_address()));
+    pollfd descriptor{.fd = listener.get_descriptor(), .events = POLLIN};
+    ASSERT_EQ(poll(&descriptor, 1, 60'000), 1);
+    readable_time = read_api_clock();
+    std::this_thread::sleep_for(20ms);
+    arrival_time = listener.poll_datagram().value().arrival_time;
+    EXPECT_GE(arrival_time, drain_time);
+    EXPECT_EQ(listener.get_drain_time(), arrival_time);
+  }
+  EXPECT_LE(arrival_time, readable_time + 5ms);
 }
 
 TEST(OscSocketTest, KnowsEveryAddressThatReachesIt) {

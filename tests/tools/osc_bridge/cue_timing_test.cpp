@@ -15,10 +15,11 @@ class CueTimingTest : public testing::Test {
  protected:
   void send_cue(Duration now, Duration space_offset, std::string_view address) {
     input_.add_packet(now, space_offset, encode_message(address, {}));
-    input_.publish_cues(now, space_offset, [&](ByteSpan payload, Duration /*capture_time*/) {
+    const auto publish_cue = [&](ByteSpan payload, Duration /*capture_time*/, bool /*is_private*/) {
       output_.add_cue(now + kOffset, {.payload = payload.data(), .payload_size = payload.size()});
       return true;
-    });
+    };
+    input_.publish_cues(now, space_offset, {publish_cue, [](Duration) { return InputPrivacy::kPublic; }});
   }
 
   std::vector<std::string> addresses_;
@@ -49,7 +50,8 @@ TEST_F(CueTimingTest, StoredCuesThatAreNotYetDueAreRestored) {
   TimedCues cues = parse_timed_cues(format_timed_cues({output_.list_scheduled_cues(), input_.get_scheduled_takes()}));
   EXPECT_EQ(cues.remove_due_cues(kOffset + 350ms), 1);
   EXPECT_EQ(cues.messages, (ScheduledMessages{{kOffset + 400ms, encode_message("/b", {})}}));
-  EXPECT_EQ(cues.takes, (ScheduledTakes{{kOffset + 410ms, ""}, {kOffset + 420ms, std::nullopt}}));
+  EXPECT_EQ(cues.takes, (ScheduledTakes{{kOffset + 410ms, {"", InputPrivacy::kPublic}},
+                                        {kOffset + 420ms, {std::nullopt, InputPrivacy::kPublic}}}));
 }
 
 }  // namespace

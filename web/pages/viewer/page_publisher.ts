@@ -61,9 +61,11 @@ class PagePublisher extends EventTarget {
 
   /** Resolves once a gateway has published the message. It is resent after a takeover, and may then arrive twice. */
   async publishMessage(trackName: string, payload: Uint8Array): Promise<void> {
-    const endTimeMs = performance.now() + PUBLISH_TIMEOUT_MS;
-    while (!(await this.sendMessage(trackName, payload, performance.now()))) {
-      if (performance.now() > endTimeMs) throw new Error(`no gateway has answered for ${PUBLISH_TIMEOUT_MS} ms`);
+    // Every attempt states this time, so that a command from off the air stays private after an `air on`.
+    const captureTimeMs = performance.now();
+    while (!(await this.sendMessage(trackName, payload, captureTimeMs))) {
+      if (performance.now() > captureTimeMs + PUBLISH_TIMEOUT_MS)
+        throw new Error(`no gateway has answered for ${PUBLISH_TIMEOUT_MS} ms`);
       await sleep(RETRY_DELAY_MS);
     }
   }
