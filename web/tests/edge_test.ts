@@ -219,7 +219,8 @@ void describe("a public show", () => {
   });
 
   void test("a page remembers every edge, and dials them only with the ticket with which it learned them", async () => {
-    const readRequestedUrls = (page: Page) => page.evaluate(() => (globalThis as { requestedUrls?: string[] }).requestedUrls);
+    const readRequestedUrls = (page: Page) =>
+      page.evaluate(() => (globalThis as { requestedUrls?: string[] }).requestedUrls);
     const page = await openPage(browser);
     await page.addInitScript(() => {
       globalThis.Worker = class extends Worker {

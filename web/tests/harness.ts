@@ -156,7 +156,10 @@ export async function openPage(browser: Browser, errors: string[] = []): Promise
       const throwError = () => {
         throw new Error("Firefox can deadlock while it reads the output's latency");
       };
-      Object.defineProperties(AudioContext.prototype, { outputLatency: { get: throwError }, getOutputTimestamp: { value: throwError } });
+      Object.defineProperties(AudioContext.prototype, {
+        outputLatency: { get: throwError },
+        getOutputTimestamp: { value: throwError },
+      });
     });
   page.on("pageerror", (error) => errors.push(error.message));
   page.on("console", (message) => {

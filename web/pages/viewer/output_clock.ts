@@ -19,7 +19,9 @@ export function readOutputLatency(context: AudioContext): number {
 
 /** Firefox subtracts the latency from both of its times, so the substitute gives the same offset. */
 export function readOutputTimestamp(context: AudioContext): AudioTimestamp {
-  return CAN_READ_LATENCY ? context.getOutputTimestamp() : { contextTime: context.currentTime, performanceTime: performance.now() };
+  return CAN_READ_LATENCY
+    ? context.getOutputTimestamp()
+    : { contextTime: context.currentTime, performanceTime: performance.now() };
 }
 
 export class OutputClock {

@@ -25,7 +25,10 @@ export class GatewaySockets implements CoreHost {
     const ageMs = Math.min(Math.max(Date.now() - this.#openTimeMs, 0), MAX_UINT32);
     let socket: WebSocket;
     try {
-      socket = new WebSocket(`${url.replace(/^http/, "ws")}/api/viewer?viewer=${this.#viewerId}&age_ms=${ageMs}`, protocols);
+      socket = new WebSocket(
+        `${url.replace(/^http/, "ws")}/api/viewer?viewer=${this.#viewerId}&age_ms=${ageMs}`,
+        protocols,
+      );
     } catch {
       // A server may list a URL that this page must not use, such as one without TLS.
       queueMicrotask(() => this.listener.onClose(socketId));
