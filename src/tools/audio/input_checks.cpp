@@ -8,6 +8,7 @@
 
 #include "core/base/error.h"
 #include "tools/audio/opus_codec.h"
+#include "tools/audio/sample_packetizer.h"
 
 namespace viewcast::audio {
 namespace {
@@ -25,6 +26,7 @@ constexpr Duration kRateWindow = 2s;
 constexpr size_t kRateWindowCount = 3;
 // Half of the difference between 44.1 and 48 kHz.
 constexpr double kMaxRateError = 0.04;
+constexpr Duration kMaxTimestampJitter = 10ms;
 
 bool has_container_signature(std::span<const int16_t> samples) {
   constexpr std::array kSignatures = {"RIFF",
@@ -87,18 +89,30 @@ bool NoiseGuard::detect_noise(std::span<const int16_t> packet) {
   return noise_sample_count_ > kMinNoiseCount && is_mostly_noise();
 }
 
-void SampleRateMonitor::record_arrival(Duration now, int64_t sample_count) {
-  if (window_start_time_) {
-    if (now < *window_start_time_ + kRateWindow) return;
-    rates_.push_back(static_cast<double>(sample_count - window_start_count_) / to_seconds(now - *window_start_time_));
+void SampleRateMonitor::record_block(int64_t sample_index, const TimeInterval& interval) {
+  const auto to_duration = [](int64_t count) { return std::chrono::round<Duration>(SampleDuration(count)); };
+  const Block block{sample_index, interval - TimeInterval::from_middle(to_duration(sample_index), 0us)};
+  const Duration gap = last_origin_ ? std::max(0us, block.origin.minimum - last_origin_->maximum) : Duration::max();
+  const bool follows_pause = gap > kMinPauseDuration || gap > (2 * last_gap_) + kMaxTimestampJitter;
+  last_origin_ = block.origin;
+  last_gap_ = std::min(gap, kMinPauseDuration);
+  if (follows_pause) {
+    window_start_ = block;
+    reference_origin_ = block.origin;
   }
-  window_start_time_ = now;
-  window_start_count_ = sample_count;
-  if (rates_.size() < kRateWindowCount) return;
+  const Duration window_duration = to_duration(sample_index - window_start_.sample_index) + block.origin.maximum -
+                                   window_start_.origin.maximum;
+  if (window_duration >= kRateWindow) finish_window(block, window_duration);
+}
+
+void SampleRateMonitor::finish_window(const Block& block, Duration window_duration) {
+  rates_.push_back(static_cast<double>(block.sample_index - window_start_.sample_index) / to_seconds(window_duration));
+  if (rates_.size() > kRateWindowCount) rates_.pop_front();
+  window_start_ = block;
+  if (std::abs((rates_.back() / kSamplesPerSecond) - 1) <= kMaxRateError) reference_origin_ = block.origin;
   const auto [min_rate, max_rate] = std::ranges::minmax(rates_);
-  rates_.pop_front();
-  const bool is_steady = max_rate < min_rate * (1 + (kMaxRateError / 4));
-  if (is_steady && std::abs((max_rate / kSamplesPerSecond) - 1) > kMaxRateError) {
+  const bool is_steady = rates_.size() == kRateWindowCount && max_rate < min_rate * (1 + (kMaxRateError / 4));
+  if (is_steady && !block.origin.overlaps(reference_origin_)) {
     throw InputError(
         fmt::format("the input has {:.1f} kHz, expected 48; check the source's rate and --channels", max_rate / 1000));
   }

@@ -5,7 +5,7 @@
 #include <optional>
 #include <span>
 
-#include "core/base/units.h"
+#include "core/wire/time_interval.h"
 
 namespace viewcast::audio {
 
@@ -30,17 +30,30 @@ class NoiseGuard {
   int64_t noise_end_index_ = 0;  // Of the first sample that no longer counts as noise.
 };
 
-// Measures the sample rate of a live input, which reveals a wrong rate or channel count. Gaps in the capture also lower
-// the measured rate, but not by the same share in consecutive windows.
+// Measures the sample rate of a live input by its capture times, which reveals a wrong rate or channel count.
+//
+// A block's *origin* is the capture time that it implies for sample 0 at 48 kHz. A wrong rate moves the origin a little
+// with every block. A pause moves it in one step, and restarts the measurement. A source that catches up after a stall
+// has wide intervals that all contain the true origin, so a rate is refused only once two origins are disjoint.
 class SampleRateMonitor {
  public:
-  // sample_count is the total per channel that has arrived by `now`. Throws InputError for a steady wrong rate.
-  void record_arrival(Duration now, int64_t sample_count);
+  // sample_index counts the samples per channel before a block, and `interval` contains the capture time of its first
+  // sample. Throws InputError for a steady wrong rate.
+  void record_block(int64_t sample_index, const TimeInterval& interval);
 
  private:
-  std::optional<Duration> window_start_time_;
-  int64_t window_start_count_ = 0;
-  std::deque<double> rates_;  // Of the last windows, in samples per second.
+  struct Block {
+    int64_t sample_index = 0;
+    TimeInterval origin;
+  };
+
+  void finish_window(const Block& block, Duration window_duration);
+
+  std::optional<TimeInterval> last_origin_;
+  Duration last_gap_{};  // Between the last two origins.
+  Block window_start_;
+  TimeInterval reference_origin_;  // After the last pause, or the last window that had the right rate.
+  std::deque<double> rates_;       // Of the last windows, in samples per second.
 };
 
 }  // namespace viewcast::audio

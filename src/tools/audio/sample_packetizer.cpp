@@ -8,8 +8,7 @@
 namespace viewcast::audio {
 namespace {
 
-// A shorter gap between two blocks only widens the interval of the packet that spans it.
-constexpr Duration kMinPauseDuration = 100ms;
+constexpr Duration kMaxWriteJitter = 640ms;
 
 }  // namespace
 
@@ -28,20 +27,29 @@ void SamplePacketizer::append_block(ByteSpan block, const TimeInterval& first_sa
   const auto get_origin = [&] {
     return first_sample_interval - TimeInterval::from_middle(get_duration(buffer_offset_ + buffer_.size()), 0us);
   };
-  if (!blocks_.empty() && get_origin().minimum > blocks_.back().origin.maximum + kMinPauseDuration) {
-    pad_packet();
-    resume_offset_ = buffer_offset_ + buffer_.size() - (buffer_.size() % sample_size_);
+  if (!blocks_.empty()) {
+    const Block& last_block = blocks_.back();
+    // Padding has taken the time of these samples, so the source was late and did not pause.
+    if (resume_offset_ > last_block.end_offset && get_origin().maximum < last_block.origin.maximum)
+      write_jitter_ = std::min(2 * write_jitter_, kMaxWriteJitter);
+    if (get_origin().minimum > last_block.origin.maximum + kMinPauseDuration) start_pause();
   }
   const size_t offset = buffer_offset_ + buffer_.size();
   blocks_.push_back({offset, offset + block.size(), get_origin()});
   buffer_.insert(buffer_.end(), block.begin(), block.end());
 }
 
+std::optional<Duration> SamplePacketizer::get_pause_timeout() const {
+  if (buffer_.size() < sample_size_) return std::nullopt;
+  return get_duration(blocks_.back().end_offset - blocks_.back().start_offset) + write_jitter_;
+}
+
 // The bytes of an incomplete sample stay behind the padding, so that the next block completes them.
-void SamplePacketizer::pad_packet() {
+void SamplePacketizer::start_pause() {
   VIEWCAST_ASSERT(buffer_.size() < packet_size_);
   const size_t size = buffer_.size() - (buffer_.size() % sample_size_);
   if (size > 0) buffer_.insert(buffer_.begin() + static_cast<ptrdiff_t>(size), packet_size_ - size, 0);
+  resume_offset_ = buffer_offset_ + buffer_.size() - (buffer_.size() % sample_size_);
 }
 
 std::optional<SamplePacket> SamplePacketizer::take_packet() {

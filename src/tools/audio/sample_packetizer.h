@@ -14,6 +14,9 @@
 
 namespace viewcast::audio {
 
+// A shorter gap between two blocks only widens the interval of the packet that spans it.
+inline constexpr Duration kMinPauseDuration = 100ms;
+
 struct SamplePacket {
   std::vector<int16_t> samples;
   TimeInterval capture_interval;  // Of the first sample that the encoder emits for it.
@@ -27,10 +30,13 @@ class SamplePacketizer {
 
   // first_sample_interval contains the capture time of the block's first sample.
   void append_block(ByteSpan block, const TimeInterval& first_sample_interval);
-  // Completes the last packet with silence.
-  void pad_packet();
+  // Completes the last packet with silence. Call it at the end of the input, and after get_pause_timeout.
+  void start_pause();
   // Call it after each of the above until it is empty.
   std::optional<SamplePacket> take_packet();
+  // How long after the last block the next one is overdue, so that a live source has probably paused. Empty if no
+  // samples wait for it.
+  [[nodiscard]] std::optional<Duration> get_pause_timeout() const;
   // Of the whole samples in byte_count bytes.
   [[nodiscard]] Duration get_duration(size_t byte_count) const;
 
@@ -48,6 +54,7 @@ class SamplePacketizer {
   ByteVector buffer_;
   size_t buffer_offset_ = 0;
   size_t resume_offset_ = 0;  // Of the first sample after the last pause.
+  Duration write_jitter_ = 40ms;  // It doubles each time that a late block was taken for a pause.
   std::deque<Block> blocks_;  // Those that contribute to a packet that has not been taken.
 };
 

@@ -64,7 +64,7 @@ class AudioSender {
       }
     }
     if (splitter_) splitter_->finish_stream();
-    packetizer_.pad_packet();
+    packetizer_.start_pause();
     send_packets();
     if (noise_guard_.is_mostly_noise()) log_noise_warning();
   }
@@ -76,8 +76,24 @@ class AudioSender {
   }
 
   ByteSpan read_chunk() {
-    while (!file_.poll_readable()) wait_for_input(std::array{file_.get_file_descriptor()}, 1s, options_.timing);
+    const Duration start_time = read_api_clock();
+    for (Duration now = start_time; !file_.poll_readable(); now = read_api_clock()) {
+      const Duration remaining_time = get_pause_timeout().value_or(Duration::max()) - (now - start_time);
+      if (remaining_time > 0s) {
+        wait_for_input(std::array{file_.get_file_descriptor()}, std::min<Duration>(remaining_time, 1s), options_.timing);
+      } else {
+        packetizer_.start_pause();
+        send_packets();
+      }
+    }
     return file_.read_chunk();
+  }
+
+  // After it, the last samples before a pause are sent in an incomplete packet, so that they arrive in time.
+  [[nodiscard]] std::optional<Duration> get_pause_timeout() const {
+    const std::optional<Duration> timeout = packetizer_.get_pause_timeout();
+    if (!timeout || !options_.timing.is_live) return std::nullopt;
+    return std::max(*timeout, options_.timing.max_capture_delay.value_or(0s) - options_.timing.min_capture_delay);
   }
 
   void send_block(const EncodedFrame& block) {
@@ -85,9 +101,9 @@ class AudioSender {
       throw InputError(fmt::format("remaining_layer_count = {}; expected 0 for samples", block.upper_layers.size()));
     TimeInterval first_sample_interval;
     if (options_.timing.is_live) {
-      read_size_ += block.payload.size();
-      rate_monitor_.record_arrival(read_api_clock(), to_sample_count(packetizer_.get_duration(read_size_)));
       first_sample_interval = bound_first_sample(block);
+      rate_monitor_.record_block(to_sample_count(packetizer_.get_duration(read_size_)), first_sample_interval);
+      read_size_ += block.payload.size();
     }
     packetizer_.append_block(block.payload, first_sample_interval);
     send_packets();

@@ -51,17 +51,44 @@ TEST(NoiseGuardTest, ReportsRandomBytesButNotABurstOfWhiteNoiseAtFullScale) {
   EXPECT_EQ(count_reported_packets([&](int index) { return index < 960 ? random.draw_uniform(-32768, 32767) : 0; }), 0);
 }
 
-void feed_monitor(int samples_per_block, int gap_block_count) {
+// Each block takes 10 ms, and is written with a delay of up to max_delay.
+void feed_monitor(int samples_per_block, int gap_block_count, Duration max_delay) {
   SampleRateMonitor monitor;
   for (int64_t index = 0; index < 2000; ++index) {
-    monitor.record_arrival(10ms * (index + (index < 500 ? 0 : gap_block_count)), index * samples_per_block);
+    const Duration time = 10ms * (index + (index < 500 ? 0 : gap_block_count));
+    monitor.record_block(index * samples_per_block, {time - max_delay, time});
   }
 }
 
 TEST(SampleRateMonitorTest, RefusesAWrongRateOrChannelCountButNotAGap) {
-  EXPECT_NO_THROW(feed_monitor(480, 100));
-  EXPECT_THAT([] { feed_monitor(441, 0); }, testing::ThrowsMessage<InputError>(testing::HasSubstr("44.1 kHz")));
-  EXPECT_THROW(feed_monitor(240, 0), InputError);
+  for (const Duration max_delay : {0ms, 60ms, 1000ms}) {
+    EXPECT_NO_THROW(feed_monitor(480, 100, max_delay));
+    EXPECT_THAT([&] { feed_monitor(441, 0, max_delay); }, testing::ThrowsMessage<InputError>(testing::HasSubstr("44.1 kHz")));
+    for (const int samples_per_block : {80, 240, 960}) EXPECT_THROW(feed_monitor(samples_per_block, 0, max_delay), InputError);
+  }
+}
+
+TEST(SampleRateMonitorTest, AcceptsRegularPauses) {
+  for (const auto& [block_count, pause] : {std::pair(5, 600ms), {1, 480ms}, {5, 60ms}, {2, 40ms}, {90, 200ms}}) {
+    SampleRateMonitor monitor;
+    for (int64_t index = 0; index < 2000; ++index) {
+      const Duration time = (20ms * index) + (pause * (index / block_count));
+      ASSERT_NO_THROW(monitor.record_block(index * 960, {time, time})) << block_count;
+    }
+  }
+}
+
+TEST(SampleRateMonitorTest, AcceptsABacklogAtTwiceRealTimeOrFaster) {
+  // The reader stalls from 3 to 33 s. The earliest time of a write then advances at twice real time, as in CaptureClock.
+  for (const double speed : {2.0, 2.2, 5.0}) {
+    SampleRateMonitor monitor;
+    for (int64_t index = 0; index < 10'000; ++index) {
+      const Duration time = 10ms * index;
+      const Duration read_time = time < 3s ? time : std::max(time, 33s + from_seconds(to_seconds(time - 3s) / speed));
+      const Duration earliest_time = time < 3s ? time : std::min(read_time, 3s + (2 * (read_time - 33s)));
+      ASSERT_NO_THROW(monitor.record_block(index * 480, {earliest_time - 60ms, read_time})) << speed;
+    }
+  }
 }
 
 }  // namespace

@@ -33,5 +33,31 @@ TEST(SamplePacketizerTest, NoWholeSampleFromBeforeAPauseIsInAPacketAfterIt) {
   }
 }
 
+TEST(SamplePacketizerTest, TheSamplesBeforeAPauseLeaveWithoutTheNextBlock) {
+  SamplePacketizer packetizer(1, 20ms, 5ms);
+  packetizer.append_block(ByteVector(10 * kBytesPerMillisecond, 1), {100ms, 100ms});
+  EXPECT_EQ(packetizer.get_pause_timeout(), 50ms);
+  packetizer.start_pause();
+  EXPECT_EQ(std::ranges::count(packetizer.take_packet().value().samples, 0x0101), 480);
+  EXPECT_EQ(packetizer.get_pause_timeout(), std::nullopt);
+  packetizer.append_block(ByteVector(30 * kBytesPerMillisecond, 2), {170ms, 170ms});
+  const SamplePacket packet = packetizer.take_packet().value();
+  EXPECT_EQ(packet.capture_interval, (TimeInterval{165ms, 165ms}));
+  EXPECT_TRUE(packet.follows_pause);
+  EXPECT_EQ(packetizer.get_pause_timeout(), 70ms);
+}
+
+TEST(SamplePacketizerTest, ALateBlockLosesNoSampleAndLengthensThePauseTimeout) {
+  SamplePacketizer packetizer(1, 20ms, 5ms);
+  packetizer.append_block(ByteVector(10 * kBytesPerMillisecond, 1), {100ms, 100ms});
+  packetizer.start_pause();
+  EXPECT_TRUE(packetizer.take_packet());
+  packetizer.append_block(ByteVector(30 * kBytesPerMillisecond, 2), {110ms, 110ms});
+  const SamplePacket packet = packetizer.take_packet().value();
+  EXPECT_EQ(packet.capture_interval, (TimeInterval{105ms, 105ms}));
+  EXPECT_EQ(std::ranges::count(packet.samples, 0x0202), 960);
+  EXPECT_EQ(packetizer.get_pause_timeout(), 110ms);
+}
+
 }  // namespace
 }  // namespace viewcast::audio
