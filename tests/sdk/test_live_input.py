@@ -129,6 +129,21 @@ class LiveInputTest(SiteTestCase):
             (message,) = self.receive_messages(sender, 1)
             self.assertGreater(get_time_us() - message.capture_time_us + message.capture_time_error_us, 700_000)
 
+    def test_the_samples_before_a_pause_are_sent_during_it(self) -> None:
+        sender = self.start_sender("--live", "--format", "framed", "--packet-ms", "60")
+        header = struct.Struct("<IBBHq")
+
+        def is_block_sent() -> bool:
+            """Writes less than a packet. The first ones may precede the subscription."""
+            time_us = get_time_us() - 10_000
+            os.write(sender.process.stdin.fileno(), header.pack(len(SAMPLE_BLOCK), 2, 1, 0, time_us) + SAMPLE_BLOCK)
+            time.sleep(1)
+            return any(
+                message.capture_time_us > time_us - 500_000 for message in iter(self.subscriber.poll_message, None)
+            )
+
+        wait_until(is_block_sent, sender.read_log)
+
     def test_a_declared_bound_holds_across_a_stall_that_fills_a_small_pipe(self) -> None:
         sender = self.start_sender("--max-capture-delay-ms", "500", "--packet-ms", "10")
         fcntl.fcntl(sender.process.stdin, fcntl.F_SETPIPE_SZ, 8192)

@@ -8,14 +8,18 @@ import { IS_FIREFOX, launchBrowser, openPage, waitUntil } from "./harness.js";
 
 const WALL_POSITION = [0, 1.5, 6];
 
-declare const observed: { eye?: number[]; microphone?: MediaStreamTrack };
+declare const observed: { eye?: number[]; microphone?: MediaStreamTrack; subscriptions?: string[] };
 
 // Runs in the page. Records the position by which the page ranks its streams, and its microphone.
 function observePage(): void {
   Object.assign(globalThis, { observed: {} });
   globalThis.Worker = class extends Worker {
-    override postMessage(request: { viewpoint?: { position: number[] } }, options?: object): void {
+    override postMessage(
+      request: { viewpoint?: { position: number[] }; subscriptions?: string[] },
+      options?: object,
+    ): void {
       if (request.viewpoint) observed.eye = request.viewpoint.position;
+      if (request.subscriptions) observed.subscriptions = request.subscriptions;
       super.postMessage(request, options);
     }
   };
@@ -86,7 +90,7 @@ void test(
     const wall = await openUrl(
       `${away.url}/?panels=none&sound=on&view=${WALL_POSITION.join()},0,1,0#token=${SITE_TOKEN}`,
     );
-    const director = await openUrl(`${home.url}/?panels=details&view=0,2,4,0,1,0#token=${directorToken}`);
+    const director = await openUrl(`${home.url}/?panels=details&sound=on&view=0,2,4,0,1,0#token=${directorToken}`);
     const pressButton = (name: string) => director.getByRole("button", { name }).click();
     let peakSample = 0;
     space
@@ -102,6 +106,14 @@ void test(
       return waitUntil("the far site hears the director", () => Promise.resolve(peakSample > 1000));
     };
 
+    const colleague = await openUrl(`${home.url}/?panels=details#token=${SITE_TOKEN}`);
+    await colleague.getByRole("button", { name: "Talk" }).click();
+    const ownVoice = director.locator("#tracks label", { hasText: "home/page-voice" });
+    await director.locator("#picture").click();
+    await ownVoice.filter({ hasText: "playing" }).waitFor({ state: "attached" });
+    await colleague.close();
+    await ownVoice.filter({ hasText: "no signal" }).waitFor({ state: "attached" });
+
     await waitForEye(wall, WALL_POSITION);
     await pressButton("Lead walls");
     await waitForEye(wall, [0, 2, 4]);
@@ -113,7 +125,12 @@ void test(
     await waitForVoice();
     await wall.locator("#tracks label", { hasText: /page-voice.*playing/ }).waitFor({ state: "attached" });
     assert.equal(await director.evaluate(() => observed.microphone?.getSettings().echoCancellation), true);
-    assert.equal(await director.locator("#tracks label").count(), 0, "she does not hear herself");
+    await ownVoice.filter({ hasText: "not sending" }).waitFor({ state: "attached" });
+    assert.equal(
+      await director.evaluate(() => observed.subscriptions?.includes("home/page-voice")),
+      false,
+      "she does not hear herself",
+    );
     assert.equal(await guest.locator("#tracks label").count(), 0, "a guest does not hear her");
     await guest.close();
 
@@ -128,6 +145,10 @@ void test(
     (await space.findActiveGateway("home")).process?.kill("SIGKILL");
     for (let count = 0; count < 4; ++count) await director.keyboard.press("d");
     await waitForEye(wall, [1, 2, 4]);
+    await waitForVoice();
+    await pressButton("Talk");
+    await ownVoice.filter({ hasText: "no signal" }).waitFor({ state: "attached" });
+    await pressButton("Talk");
     await waitForVoice();
     await pressButton("Point");
     await waitForPointer(wall, undefined);

@@ -179,6 +179,8 @@ void test("three studios record takes, which merge, play and export", async (con
     await openFile("tone");
     await page.getByText("tone cannot be opened. It is not a recording").waitFor();
     writeFileSync(getPath("cut.mcap"), readFileSync(getPath("first.mcap")).subarray(0, 100_000));
+    // Further files open without the gateway.
+    await page.route("**/take_worker.js", (route) => route.abort());
     await openFile("cut.mcap");
     await page.getByText("has no index").waitFor();
     await openFile("second.mcap");

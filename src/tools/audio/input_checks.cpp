@@ -100,8 +100,8 @@ void SampleRateMonitor::record_block(int64_t sample_index, const TimeInterval& i
     window_start_ = block;
     reference_origin_ = block.origin;
   }
-  const Duration window_duration = to_duration(sample_index - window_start_.sample_index) + block.origin.maximum -
-                                   window_start_.origin.maximum;
+  const Duration window_duration =
+      to_duration(sample_index - window_start_.sample_index) + block.origin.maximum - window_start_.origin.maximum;
   if (window_duration >= kRateWindow) finish_window(block, window_duration);
 }
 

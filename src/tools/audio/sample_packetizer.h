@@ -53,9 +53,9 @@ class SamplePacketizer {
   size_t lookahead_size_;
   ByteVector buffer_;
   size_t buffer_offset_ = 0;
-  size_t resume_offset_ = 0;  // Of the first sample after the last pause.
+  size_t resume_offset_ = 0;      // Of the first sample after the last pause.
   Duration write_jitter_ = 40ms;  // It doubles each time that a late block was taken for a pause.
-  std::deque<Block> blocks_;  // Those that contribute to a packet that has not been taken.
+  std::deque<Block> blocks_;      // Those that contribute to a packet that has not been taken.
 };
 
 }  // namespace viewcast::audio

@@ -80,7 +80,8 @@ class AudioSender {
     for (Duration now = start_time; !file_.poll_readable(); now = read_api_clock()) {
       const Duration remaining_time = get_pause_timeout().value_or(Duration::max()) - (now - start_time);
       if (remaining_time > 0s) {
-        wait_for_input(std::array{file_.get_file_descriptor()}, std::min<Duration>(remaining_time, 1s), options_.timing);
+        wait_for_input(std::array{file_.get_file_descriptor()}, std::min<Duration>(remaining_time, 1s),
+                       options_.timing);
       } else {
         packetizer_.start_pause();
         send_packets();

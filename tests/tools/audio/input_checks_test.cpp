@@ -63,8 +63,10 @@ void feed_monitor(int samples_per_block, int gap_block_count, Duration max_delay
 TEST(SampleRateMonitorTest, RefusesAWrongRateOrChannelCountButNotAGap) {
   for (const Duration max_delay : {0ms, 60ms, 1000ms}) {
     EXPECT_NO_THROW(feed_monitor(480, 100, max_delay));
-    EXPECT_THAT([&] { feed_monitor(441, 0, max_delay); }, testing::ThrowsMessage<InputError>(testing::HasSubstr("44.1 kHz")));
-    for (const int samples_per_block : {80, 240, 960}) EXPECT_THROW(feed_monitor(samples_per_block, 0, max_delay), InputError);
+    EXPECT_THAT([&] { feed_monitor(441, 0, max_delay); },
+                testing::ThrowsMessage<InputError>(testing::HasSubstr("44.1 kHz")));
+    for (const int samples_per_block : {80, 240, 960})
+      EXPECT_THROW(feed_monitor(samples_per_block, 0, max_delay), InputError);
   }
 }
 
@@ -79,7 +81,8 @@ TEST(SampleRateMonitorTest, AcceptsRegularPauses) {
 }
 
 TEST(SampleRateMonitorTest, AcceptsABacklogAtTwiceRealTimeOrFaster) {
-  // The reader stalls from 3 to 33 s. The earliest time of a write then advances at twice real time, as in CaptureClock.
+  // The reader stalls from 3 to 33 s. The earliest time of a write then advances at twice real time, as in
+  // CaptureClock.
   for (const double speed : {2.0, 2.2, 5.0}) {
     SampleRateMonitor monitor;
     for (int64_t index = 0; index < 10'000; ++index) {

@@ -1,4 +1,5 @@
-// Reads and decodes a take for the page, whose thread renders. Each request has a port for its one reply.
+// Reads and decodes a take for the page, whose thread renders. Each TakeReader has a port, and each
+// request another for its one reply.
 import { getErrorMessage } from "../dom.js";
 import { decodeSurfaceImage, type SurfaceImage } from "../viewer/surface_image.js";
 import { TakeFile, type TakeItem, type TakeSummary } from "./take_file.js";
@@ -27,11 +28,14 @@ export interface TakeCalls {
 // A frame stays in the picture for this long unless another replaces it, as in an exported video.
 const MAX_FRAME_AGE_SECONDS = 1;
 
-let opened: { take: TakeFile; summary: TakeSummary };
-// The time of each stream's frame in the previous picture.
-let shownTimes = new Map<string, number>();
+interface OpenTake {
+  take: TakeFile;
+  summary: TakeSummary;
+  /** The time of each stream's frame in the previous picture. */
+  shownTimes: Map<string, number>;
+}
 
-async function findFrames(timeSeconds: number): Promise<Map<string, TakeItem>> {
+async function findFrames(opened: OpenTake, timeSeconds: number): Promise<Map<string, TakeItem>> {
   const endSeconds = timeSeconds + opened.summary.periodSeconds / 2;
   const index = Math.floor(endSeconds);
   // The earlier segment only fills in slow cameras, so its damage is ignored.
@@ -49,17 +53,20 @@ async function findFrames(timeSeconds: number): Promise<Map<string, TakeItem>> {
   );
 }
 
-async function readPicture({ timeSeconds, ranking, streamCount }: PictureRequest): Promise<TakePicture> {
-  const previousTimes = shownTimes;
-  shownTimes = new Map();
-  const frames = await findFrames(timeSeconds);
+async function readPicture(
+  opened: OpenTake,
+  { timeSeconds, ranking, streamCount }: PictureRequest,
+): Promise<TakePicture> {
+  const previousTimes = opened.shownTimes;
+  opened.shownTimes = new Map();
+  const frames = await findFrames(opened, timeSeconds);
   const picture: TakePicture = { images: new Map() };
   for (const { source, timeSeconds: frameSeconds, layers } of ranking.flatMap((stream) => frames.get(stream) ?? [])) {
     if (picture.images.size >= streamCount) break;
     try {
       const isShown = previousTimes.get(source) === frameSeconds;
       picture.images.set(source, isShown ? undefined : await decodeSurfaceImage(makeFrame(layers)));
-      shownTimes.set(source, frameSeconds);
+      opened.shownTimes.set(source, frameSeconds);
     } catch (error) {
       picture.problem = `Camera ${source} cannot be shown: ${getErrorMessage(error)}`;
     }
@@ -73,26 +80,30 @@ function makeFrame(layers: Uint8Array<ArrayBuffer>[]): Parameters<typeof decodeS
   return { layers: layers.map((payload) => ({ payload, isKeyframe: true })) };
 }
 
-const calls: TakeCalls = {
-  async openFile(file) {
-    opened = await TakeFile.open(file);
-    return opened.summary;
-  },
-  readPicture,
-  async readAudio(segmentIndex) {
-    const items = await opened.take.readSegment(segmentIndex);
-    // A copy, since a message would otherwise carry the whole chunk that the payload is a view of.
-    return items
-      .filter(({ source }) => opened.summary.audioFormats.has(source))
-      .map((item) => ({ ...item, layers: item.layers.map((layer) => layer.slice()) }));
-  },
-};
+function serveReader(readerPort: MessagePort): void {
+  let opened: OpenTake;
+  const calls: TakeCalls = {
+    async openFile(file) {
+      opened = { ...(await TakeFile.open(file)), shownTimes: new Map() };
+      return opened.summary;
+    },
+    readPicture: (request) => readPicture(opened, request),
+    async readAudio(segmentIndex) {
+      const items = await opened.take.readSegment(segmentIndex);
+      // A copy, since a message would otherwise carry the whole chunk that the payload is a view of.
+      return items
+        .filter(({ source }) => opened.summary.audioFormats.has(source))
+        .map((item) => ({ ...item, layers: item.layers.map((layer) => layer.slice()) }));
+    },
+  };
+  readerPort.onmessage = ({
+    data: [name, argument],
+    ports: [port],
+  }: MessageEvent<[keyof TakeCalls, File & PictureRequest & number]>) =>
+    void calls[name](argument).then(
+      (result) => port?.postMessage({ result }),
+      (error: unknown) => port?.postMessage({ error: getErrorMessage(error) }),
+    );
+}
 
-onmessage = ({
-  data: [name, argument],
-  ports: [port],
-}: MessageEvent<[keyof TakeCalls, File & PictureRequest & number]>) =>
-  void calls[name](argument).then(
-    (result) => port?.postMessage({ result }),
-    (error: unknown) => port?.postMessage({ error: getErrorMessage(error) }),
-  );
+onmessage = ({ ports }: MessageEvent) => ports.forEach(serveReader);

@@ -4,7 +4,7 @@ import type { TrackInfo } from "viewcast";
 import { createElement, getElement, getErrorMessage, setText } from "../dom.js";
 import { isDirectorToken, loadToken } from "../token.js";
 import { encodeDirectorState, VIEW_TRACK_NAME, type DirectorView } from "./director_view.js";
-import { startMicrophone } from "./microphone.js";
+import { loadVoiceContext, startMicrophone } from "./microphone.js";
 import type { Navigation } from "./navigation.js";
 import { publisher } from "./page_publisher.js";
 import type { Picture } from "./picture.js";
@@ -15,6 +15,7 @@ const STATE_INTERVAL_MS = 80;
 // A click moves less than this, and a drag more.
 const MAX_CLICK_DISTANCE_PX = 5;
 const ERROR_DURATION_MS = 4000;
+const MAX_ECHO_DELAY_MS = 500;
 
 export class DirectorPanel {
   readonly #talkButton = this.#createToggle("Talk", (isOn) => void this.#setTalking(isOn));
@@ -26,6 +27,8 @@ export class DirectorPanel {
   #failureTimeMs: number | undefined;
   #error = { text: "", timeMs: -Infinity };
   #siteName = "";
+  /** Of the last packet of this page's microphone. */
+  #voiceTimeMs = -Infinity;
 
   constructor(
     private readonly picture: Picture,
@@ -38,7 +41,11 @@ export class DirectorPanel {
     group.hidden = true;
     // A studio's own page seldom needs them, and a phone's bar has room for one row.
     getElement(isDirectorToken(loadToken()) ? "sound" : "statistics").before(group);
-    publisher.addEventListener("change", () => (group.hidden = !publisher.isAuthorized));
+    publisher.addEventListener("change", () => {
+      group.hidden = !publisher.isAuthorized;
+      // Talk tries again, and shows the error.
+      if (publisher.isAuthorized) loadVoiceContext().catch(() => undefined);
+    });
     if (isDirectorToken(loadToken())) for (const name of [VOICE_TRACK_NAME, VIEW_TRACK_NAME]) publisher.openTrack(name);
     this.#listenForClicks();
     setInterval(() => {
@@ -51,7 +58,8 @@ export class DirectorPanel {
     this.#siteName = siteName;
     setText(this.#statusText, this.#describeStatus());
     const ownTrack = `${siteName}/${VOICE_TRACK_NAME}`.toLowerCase();
-    const isOwn = isPressed(this.#talkButton) || isDirectorToken(loadToken());
+    // One page of a site talks at a time, so the track is this page's own only until its last packet has returned.
+    const isOwn = isPressed(this.#talkButton) || performance.now() < this.#voiceTimeMs + MAX_ECHO_DELAY_MS;
     return tracks.filter(({ track }) => !isOwn || track.toLowerCase() !== ownTrack);
   }
 
@@ -98,7 +106,10 @@ export class DirectorPanel {
     // While the browser asks for permission.
     this.#talkButton.disabled = true;
     await startMicrophone({
-      onPacket: (payload, captureTimeMs) => this.#sendMessage(VOICE_TRACK_NAME, payload, captureTimeMs),
+      onPacket: (payload, captureTimeMs) => {
+        this.#voiceTimeMs = performance.now();
+        this.#sendMessage(VOICE_TRACK_NAME, payload, captureTimeMs);
+      },
       onError,
     }).then((stopMicrophone) => (this.#stopMicrophone = stopMicrophone), onError);
     this.#talkButton.disabled = false;

@@ -1,4 +1,5 @@
 // Captures the microphone with the browser's echo cancellation, and encodes it as Opus packets of 20 ms.
+import { InputClock } from "./input_clock.js";
 import { SAMPLES_PER_SECOND } from "./playout_schedule.js";
 import type { VoiceBlock } from "./voice_worker.js";
 
@@ -11,14 +12,38 @@ export interface MicrophoneListener {
   onError(error: Error): void;
 }
 
+let contextPromise: Promise<AudioContext> | undefined;
+
+async function createContext(): Promise<AudioContext> {
+  if (!isSecureContext) throw new Error("a browser offers the microphone only to a page with HTTPS");
+  const context = new AudioContext({ sampleRate: SAMPLES_PER_SECOND });
+  void context.suspend();
+  try {
+    await context.audioWorklet.addModule("voice_worker.js");
+  } catch (error) {
+    void context.close();
+    throw error;
+  }
+  return context;
+}
+
+/** Call it early, since it needs the gateway that served the page. The context is suspended while it is unused. */
+export function loadVoiceContext(): Promise<AudioContext> {
+  return (contextPromise ??= createContext().catch((error: unknown) => {
+    contextPromise = undefined;
+    throw error;
+  }));
+}
+
 /** Returns the function that stops it. */
 export async function startMicrophone(listener: MicrophoneListener): Promise<() => void> {
-  if (!isSecureContext) throw new Error("a browser offers the microphone only to a page with HTTPS");
+  const context = await loadVoiceContext();
   if (!("AudioEncoder" in globalThis)) throw new Error("this browser has no Opus encoder (WebCodecs)");
   const stream = await navigator.mediaDevices.getUserMedia({
     audio: { echoCancellation: true, noiseSuppression: true, autoGainControl: true, channelCount: 1 },
   });
-  const context = new AudioContext({ sampleRate: SAMPLES_PER_SECOND });
+  const source = context.createMediaStreamSource(stream);
+  const node = new AudioWorkletNode(context, "voice", { numberOfOutputs: 0 });
   const captureTimesMs: number[] = [];
   const encoder = new AudioEncoder({
     output: (chunk) => {
@@ -30,17 +55,16 @@ export async function startMicrophone(listener: MicrophoneListener): Promise<() 
   });
   const stopMicrophone = () => {
     for (const track of stream.getTracks()) track.stop();
-    void context.close();
+    source.disconnect();
+    node.port.postMessage("stop");
+    void context.suspend();
     if (encoder.state !== "closed") encoder.close();
   };
-  // The context's clock advances in steps, so its smallest lag behind the page's clock is the true one. The lag may
-  // rise slowly, because the two clocks drift.
-  let lagMs = Infinity;
+  const clock = new InputClock();
   const encodeBlock = ({ samples, timeSeconds }: VoiceBlock) => {
     if (encoder.state !== "configured") return;
     const durationMs = (1000 * samples.length) / SAMPLES_PER_SECOND;
-    lagMs = Math.min(lagMs + durationMs / 200, performance.now() - durationMs - 1000 * timeSeconds);
-    captureTimesMs.push(1000 * timeSeconds + lagMs);
+    captureTimesMs.push(clock.addBlock(performance.now(), 1000 * timeSeconds, durationMs));
     const data = new AudioData({
       format: "f32",
       sampleRate: SAMPLES_PER_SECOND,
@@ -54,10 +78,9 @@ export async function startMicrophone(listener: MicrophoneListener): Promise<() 
   };
   try {
     encoder.configure({ codec: "opus", sampleRate: SAMPLES_PER_SECOND, numberOfChannels: 1, bitrate: BITS_PER_SECOND });
-    await context.audioWorklet.addModule("voice_worker.js");
-    const node = new AudioWorkletNode(context, "voice", { numberOfOutputs: 0 });
     node.port.onmessage = ({ data }: MessageEvent<VoiceBlock>) => encodeBlock(data);
-    context.createMediaStreamSource(stream).connect(node);
+    source.connect(node);
+    void context.resume();
     for (const track of stream.getTracks())
       track.onended = () => listener.onError(new Error("the microphone was disconnected"));
   } catch (error) {

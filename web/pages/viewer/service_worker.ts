@@ -18,6 +18,7 @@ const PAGE_PATHS = [
   "viewer.js",
   "viewer_worker.js",
   "decode_worker.js",
+  "voice_worker.js",
   "viewcast.js",
 ].map((path) => new URL(path, location.href).pathname);
 const FETCH_TIMEOUT_MS = 2000;

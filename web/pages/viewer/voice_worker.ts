@@ -16,6 +16,13 @@ const BLOCKS_PER_SECOND = 50;
 class VoiceProcessor extends AudioWorkletProcessor {
   readonly #samples = new Float32Array(sampleRate / BLOCKS_PER_SECOND);
   #sampleCount = 0;
+  #isStopped = false;
+
+  // Any message ends the processor, since its context outlives it.
+  constructor() {
+    super();
+    this.port.onmessage = () => (this.#isStopped = true);
+  }
 
   process(inputs: Float32Array[][]): boolean {
     inputs[0]?.[0]?.forEach((sample, index) => {
@@ -25,7 +32,7 @@ class VoiceProcessor extends AudioWorkletProcessor {
       this.port.postMessage({ samples: this.#samples, timeSeconds } satisfies VoiceBlock);
       this.#sampleCount = 0;
     });
-    return true;
+    return !this.#isStopped;
   }
 }
 
