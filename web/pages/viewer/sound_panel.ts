@@ -96,7 +96,8 @@ export class SoundPanel {
   /** The capture time is on the page's clock. */
   playMessage({ track, format, payload, sequence, captureTimeMs }: TrackMessage): void {
     const row = this.#findAudibleRow(track);
-    const player = row && this.#context ? (row.player ??= new TrackPlayer(this.#context)) : undefined;
+    const player =
+      row && this.#context ? (row.player ??= new TrackPlayer(this.#context, format === "opus")) : undefined;
     const timeMs = captureTimeMs + this.#delayMs;
     if (format === "opus") return player?.playPacket(payload, sequence, this.#delayMs > 0 ? timeMs : undefined);
     const message = format === "music" ? parseMusicMessage(payload) : undefined;

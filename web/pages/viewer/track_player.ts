@@ -2,6 +2,7 @@
 // pages without HTTPS.
 /*! Includes opus-decoder (MIT, Ethan Halsall) with libopus (BSD-3-Clause, Xiph.Org Foundation and others). */
 import { OpusDecoder } from "opus-decoder";
+import { LateDelay } from "./late_delay.js";
 import { OutputClock, readOutputTimestamp } from "./output_clock.js";
 import { PlayoutSchedule, SAMPLES_PER_SECOND, type Slot } from "./playout_schedule.js";
 import { TimedSchedule } from "./timed_schedule.js";
@@ -15,12 +16,15 @@ export class TrackPlayer {
   readonly #schedule = new PlayoutSchedule();
   readonly #timedSchedule = new TimedSchedule();
   readonly #clock = new OutputClock();
+  readonly #lateDelay: LateDelay | undefined;
   readonly #output: GainNode;
   readonly #peaks: { timeMs: number; amplitude: number }[] = [];
   #isReady = false;
 
-  constructor(context: AudioContext) {
+  /** A packet that misses its time is dropped, which keeps music on the beat, unless `canPlayLate`. */
+  constructor(context: AudioContext, canPlayLate: boolean) {
     this.#context = context;
+    this.#lateDelay = canPlayLate ? new LateDelay() : undefined;
     this.#output = new GainNode(context);
     this.#output.connect(context.destination);
     void this.#decoder.ready.then(() => (this.#isReady = true));
@@ -64,7 +68,9 @@ export class TrackPlayer {
     this.#clock.addReading(readOutputTimestamp(this.#context));
     const dueTime = this.#clock.findContextTime(playTimeMs);
     if (dueTime === undefined) return undefined;
-    const slot = this.#timedSchedule.scheduleMessage(Math.round(dueTime * SAMPLES_PER_SECOND), sequence, sampleCount);
+    const dueIndex = Math.round(dueTime * SAMPLES_PER_SECOND);
+    const startIndex = this.#lateDelay?.findStartIndex(nowIndex, dueIndex) ?? dueIndex;
+    const slot = this.#timedSchedule.scheduleMessage(startIndex, sequence, sampleCount);
     return slot.startIndex >= nowIndex ? slot : undefined;
   }
 
