@@ -38,6 +38,7 @@ class CameraPipeline {
   // All directories of a rig share playback_start_us, which is 0 until the first of them starts.
   CameraPipeline(const RigCamera& camera, const CameraSetup& setup, std::atomic<int64_t>& playback_start_us);
 
+  [[nodiscard]] int get_camera_index() const { return camera_.index; }
   [[nodiscard]] ImageSeries get_image_series() const;
 
   // Both return at the end of the source, or after a stop request. Only a directory uses `playlist`.

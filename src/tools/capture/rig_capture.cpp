@@ -2,11 +2,11 @@
 
 #include <list>
 
-#include "core/wire/dancer_messages.h"
+#include "core/base/error.h"
 #include "tools/capture/camera_pipeline.h"
+#include "tools/capture/dancer_publisher.h"
 #include "tools/capture/task_group.h"
 #include "tools/depth_frames/frame_stream.h"
-#include "tools/stream_io/track_calls.h"
 
 namespace viewcast::capture {
 namespace {
@@ -14,8 +14,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr viewcast_pose kUncalibratedPose{.orientation = {0, 0, 0, 1}, .position = {0, 1, 2.5F}};
-constexpr int kDancerMessagesPerSecond = 8;
-constexpr Duration kMaxDancerFrameSpread = 200ms;
 constexpr Duration kLastFrameSendTime = 300ms;
 
 // A single camera works without a calibration. Its floor is then unknown, so it has no default volume.
@@ -59,45 +57,6 @@ CameraSetup load_setup(const RigFile& rig, const RigCamera& camera) {
     setup.reference = load_frames(rig.get_snapshot_path(camera.index))[0];
   return setup;
 }
-
-class DancerPublisher {
- public:
-  DancerPublisher(const ConnectionOptions& connection, float floor_height_meters)
-      : client_(connection, {.messages_per_second = 2 * kDancerMessagesPerSecond}),
-        connection_log_(connection),
-        floor_height_meters_(floor_height_meters) {}
-
-  // The message has the earliest capture time of its frames, so that it reveals nothing that was off the air.
-  void publish_dancers(const std::list<CameraPipeline>& pipelines) {
-    connection_log_.record_state(client_);
-    std::vector<BaseLayer> layers;
-    for (const CameraPipeline& pipeline : pipelines) layers.push_back(pipeline.get_base_layer());
-    const int64_t latest_time_us = std::ranges::max(layers, {}, &BaseLayer::capture_time_us).capture_time_us;
-    std::erase_if(layers, [&](const BaseLayer& layer) {
-      return layer.payload.empty() || layer.capture_time_us < latest_time_us - kMaxDancerFrameSpread.count();
-    });
-    if (layers.empty()) return;
-    const int64_t time_us = std::ranges::min(layers, {}, &BaseLayer::capture_time_us).capture_time_us;
-    if (time_us <= previous_time_us_) return;
-    previous_time_us_ = time_us;
-
-    std::vector<viewcast_rgbd_layers> frames;
-    frames.reserve(layers.size());
-    for (const BaseLayer& layer : layers) frames.push_back({{layer.payload.data()}, {layer.payload.size()}, 1});
-    const viewcast_rgbd_dancers dancers = rgbd::locate_dancers(frames, floor_height_meters_);
-    std::vector<uint8_t> payload(kStageDancerTag.begin(), kStageDancerTag.end());
-    const auto* positions = reinterpret_cast<const uint8_t*>(&dancers.positions[0][0]);
-    payload.insert(payload.end(), positions, positions + (dancers.dancer_count * sizeof(dancers.positions[0])));
-    publish_or_drop_message(client_, payload, time_us,
-                            std::ranges::max(layers, {}, &BaseLayer::capture_time_error_us).capture_time_error_us);
-  }
-
- private:
-  TrackClient client_;
-  ConnectionLog connection_log_;
-  float floor_height_meters_;
-  int64_t previous_time_us_ = 0;
-};
 
 }  // namespace
 
