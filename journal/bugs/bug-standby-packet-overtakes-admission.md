@@ -5,4 +5,4 @@
 - **Cause.** The standby admitted the publisher first. Its packet reached the active gateway before the track had a route there, and
   the publisher's own copy then counted as a duplicate.
 - **Fix.** The active gateway keeps such packets until the route exists, as a relay does.
-- **Test.** `DataTracksTest.OtherSitesGetTheFirstMessagesOfAResumedPublisher` failed with that phase. No test forces the order.
+- **Test.** `DataTrackAdmission.OtherSitesGetAPacketThatTheStandbyAcceptsBeforeTheActiveGatewayAdmitsItsTrack`.

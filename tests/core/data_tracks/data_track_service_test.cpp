@@ -65,6 +65,45 @@ TEST_F(DataTrackServiceTest, OnlyTheTracksOwnCredentialPublishesIt) {
   EXPECT_EQ(send_packets(publisher_, track_), 1);
 }
 
+TEST(DataTrackAdmission, OtherSitesGetAPacketThatTheStandbyAcceptsBeforeTheActiveGatewayAdmitsItsTrack) {
+  GatewayNetwork network;
+  std::vector<GatewayNode*> gateways;
+  for (const uint16_t index : {0, 1}) {
+    GatewayConfig config = make_config(0, index, 2);
+    config.peers = {{make_site_name(1), {make_address(1, 0)}}};
+    gateways.push_back(&network.start_gateway(0, config));
+  }
+  ScriptedPeer& viewer =
+      network.connect_peer(network.start_gateway(1, make_config(1)), {Role::kViewer, "site1", 0, "wall"});
+  viewer.transport.set_heartbeat_interval(viewer.gateway, kClientHeartbeatInterval);
+  viewer.send_state(Topic::kDataRequest, DataRequest{.patterns = {{.name = "*"}}});
+  network.run_for(4s);
+  if (gateways[1]->gateway.is_active()) std::swap(gateways[0], gateways[1]);
+  const Identity identity{Role::kTrack, "site0", 0, "cues"};
+  const DataPublication publication{{"site0", "cues", "", 64'000, 10}};
+  // The other site stays subscribed to the track of this first publisher.
+  ScriptedPeer& first_publisher = network.connect_peer(*gateways[0], identity);
+  first_publisher.send_state(Topic::kDataPublication, publication);
+  network.run_for(1s);
+  network.kill_node(first_publisher);
+  network.run_for(3s);
+
+  ScriptedPeer& active_session = network.connect_peer(*gateways[0], identity);
+  ScriptedPeer& standby_session = network.connect_peer(*gateways[1], identity);
+  standby_session.send_state(Topic::kDataPublication, publication);
+  network.run_for(100ms);
+  const DataPacket packet{.track = publication.descriptor.get_id(),
+                          .packet_number = 1,
+                          .sequence = 1,
+                          .capture_time = standby_session.get_time()};
+  standby_session.transport.send_event(standby_session.get_time(), standby_session.gateway, Topic::kDataPacket,
+                                       encode_message(packet));
+  network.run_for(30ms);
+  active_session.send_state(Topic::kDataPublication, publication);
+  network.run_for(300ms);
+  EXPECT_EQ(viewer.data_packets.size(), 1);
+}
+
 TEST_F(DataTrackServiceTest, OnlyAnOutsideSubscriberIsToldThatATrackIsOffTheAir) {
   ScriptedPeer& guest = network_.connect_peer(node_, {Role::kViewer, "site0", 0, "guest", {.site_names = {"site0"}}});
   guest.send_state(Topic::kDataRequest, DataRequest{{track_}});
