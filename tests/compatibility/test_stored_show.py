@@ -10,6 +10,7 @@ import tempfile
 import unittest
 import urllib.error
 import urllib.request
+import wave
 from pathlib import Path
 
 from support import EXECUTABLE, run_program
@@ -77,6 +78,24 @@ class StoredShowTest(unittest.TestCase):
         self.assertNotIn(
             "withheld", self.run_command("take merge parts off_air_parts --with-off-air --output all.mcap")
         )
+
+    def test_the_merged_parts_export_as_the_stored_take_does(self) -> None:
+        self.run_command("take merge parts --output new.mcap")
+        self.assertEqual(self.run_command("replay new.mcap"), (self.directory / "recording_list.txt").read_text())
+        files = {}
+        for name in ("take", "new"):
+            log = run_program(EXECUTABLE, "export", f"{name}.mcap", name, cwd=self.directory).stderr
+            self.assertIn("nyc/0: withheld from 1.20 to 1.60 s", log)
+            files[name] = {path.name: path.read_bytes() for path in (self.directory / name).iterdir()}
+        self.assertEqual(files["new"], files["take"])
+        self.assertEqual(files["new"]["instants.csv"], (self.directory / "instants.csv").read_bytes())
+        self.run_command("export new.mcap new.wav")
+        with wave.open(str(self.directory / "new.wav")) as sound:
+            self.assertGreater(sound.getnframes(), 48_000)
+            self.assertTrue(any(sound.readframes(sound.getnframes())))
+        self.run_command("export new.mcap new.mp4 --size 64x48")
+        options = ["-v", "error", "-show_entries", "stream=codec_name", "-of", "csv=p=0", "new.mp4"]
+        self.assertEqual(run_program("ffprobe", *options, cwd=self.directory).stdout.split(), ["h264", "aac"])
 
     def test_the_site_stays_off_the_air_and_its_rig_removes_the_learned_room(self) -> None:
         address, url = self.start_gateway()

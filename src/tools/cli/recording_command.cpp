@@ -199,6 +199,10 @@ const CommandRegistration kExportRegistration([](CLI::App& application) {
       ->delimiter('x')
       ->default_str("1280x720")
       ->check(CLI::Range(16, 4096));
+  command->add_option("--speed", options->speed, "For MP4: 0.5 plays at half speed, and an octave lower")
+      ->check(CLI::Range(0.1, 4.0));
+  command->add_option("--mute", options->muted_tracks, "SITE/NAME of an audio track to leave out; repeat it for each")
+      ->allow_extra_args(false);
   command->callback([options] {
     if (!export_recording(*options)) throw CLI::RuntimeError(1);
   });

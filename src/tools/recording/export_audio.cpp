@@ -46,20 +46,28 @@ struct AudioTrack {
   }
 };
 
+int64_t count_selected_samples(const ExportSource& source) {
+  return static_cast<int64_t>(std::max(source.get_selected_seconds(), 0.0) * audio::kSamplesPerSecond);
+}
+
 }  // namespace
 
 bool is_audio_track(const TrackDeclaration& track) {
   return track.format == audio::kOpusFormat || track.format == audio::kMusicFormat;
 }
 
+void check_audio_length(const ExportSource& source) {
+  WavFile::check_length(source.get_options().output_path, count_selected_samples(source));
+}
+
 bool write_audio(ExportSource& source, const std::filesystem::path& mix_path,
                  const std::filesystem::path& track_directory) {
   WavFile mix(mix_path);
   std::map<std::string, AudioTrack, std::less<>> tracks;
-  int64_t sample_count = 0;
+  int64_t sample_count = count_selected_samples(source);
   const auto handle_item = [&](const RecordedFrame& item, Duration time, const SiteLayout& /*site*/) {
     sample_count = std::max(sample_count, audio::to_sample_count(time + Duration(item.tick_period_us)));
-    if (!item.track || !is_audio_track(*item.track)) return;
+    if (!item.track || !is_audio_track(*item.track) || source.is_muted(item.stream_name)) return;
     const auto [entry, is_new] = tracks.try_emplace(std::string(item.stream_name));
     if (is_new && !track_directory.empty()) {
       std::string name = entry->first;

@@ -10,11 +10,11 @@
 
 #include "core/view/stage_placement.h"
 #include "daemon/config/gateway_file.h"
-#include "platform/files/sync_file.h"
 #include "platform/files/write_file.h"
 #include "platform/log/log.h"
 #include "sdk/rgbd/payload_decoder.h"
 #include "tools/recording/export_source.h"
+#include "tools/recording/pending_file.h"
 #include "tools/recording/recorded_layout.h"
 
 namespace viewcast::recording {
@@ -41,7 +41,6 @@ class PlyWriter {
   // Returns the number of PLY files.
   size_t finish_sequence() {
     write_instant();
-    sync_file_system(directory_);
     write_text_file(directory_ / "instants.csv", table_);
     return file_count_;
   }
@@ -76,17 +75,8 @@ class PlyWriter {
   std::string table_ = "file,time_s,point_count\n";
 };
 
-void create_empty_directory(const fs::path& directory) {
-  try {
-    create_synced_directories(directory);
-  } catch (const std::system_error& error) {
-    throw InputError(fmt::format("{}: {}", directory.string(), error.code().message()));
-  }
-  if (!fs::is_empty(directory)) throw InputError(fmt::format("{}: the directory is not empty", directory.string()));
-}
-
 // The poses are relative to the stage if the site's payloads are, so that a replaying site can move its stage.
-void write_layout(ExportSource& source) {
+void write_layout(ExportSource& source, const fs::path& directory) {
   const ExportOptions& options = source.get_options();
   const std::set<SiteId> relative_sites = source.list_studio_relative_sites();
   for (const SiteLayout& site : parse_layout(source.get_layout_text(), options.file).sites) {
@@ -96,13 +86,13 @@ void write_layout(ExportSource& source) {
                     fmt::join(site.stage, ", "), site.stage_yaw_radians * 180 / std::numbers::pi);
     const std::string tables = is_relative ? format_camera_tables(make_stage_relative(site).cameras, PoseOrigin::kStage)
                                            : format_camera_tables(site.cameras);
-    write_text_file(options.output_path / (site.site_name + "-cameras.toml"), comment + tables);
+    write_text_file(directory / (site.site_name + "-cameras.toml"), comment + tables);
   }
-  write_text_file(options.output_path / "layout.json", source.get_layout_text());
+  write_text_file(directory / "layout.json", source.get_layout_text());
 }
 
-bool write_point_clouds(ExportSource& source) {
-  const fs::path& directory = source.get_options().output_path;
+// Sets file_count to the number of PLY files.
+bool write_point_clouds(ExportSource& source, const fs::path& directory, size_t& file_count) {
   PlyWriter writer(directory, source.get_summary().start_time_ns);
   rgbd::PayloadDecoder decoder;
   DecodeFailures failures;
@@ -119,8 +109,7 @@ bool write_point_clouds(ExportSource& source) {
     }
     writer.add_points(frame, cloud);
   });
-  const size_t file_count = writer.finish_sequence();
-  write_log_line("wrote {} PLY files to {}", file_count, directory.string());
+  file_count = writer.finish_sequence();
   const bool is_decoded = failures.check_streams();
   if (file_count == 0 && is_decoded) write_log_line("viewcast: the selected streams and times have no frame");
   return file_count > 0 && is_decoded;
@@ -130,12 +119,26 @@ bool write_directory(ExportSource& source) {
   const ExportOptions& options = source.get_options();
   if (options.is_layout_only && source.get_layout_text().empty())
     throw InputError(fmt::format("{}: has no layout", options.file.string()));
-  create_empty_directory(options.output_path);
-  if (!source.get_layout_text().empty()) write_layout(source);
-  if (options.is_layout_only) return true;
-  if (!source.has_audio()) return write_point_clouds(source);
-  const bool is_audio_valid = write_audio(source, options.output_path / "audio.wav", options.output_path);
-  return (source.get_summary().streams.empty() || write_point_clouds(source)) && is_audio_valid;
+  PendingDirectory output(options.output_path);
+  const fs::path& directory = output.get_temporary_path();
+  if (!source.get_layout_text().empty()) write_layout(source, directory);
+  const bool has_audio = !options.is_layout_only && source.has_audio();
+  const bool has_clouds = !options.is_layout_only && (!has_audio || !source.get_summary().streams.empty());
+  const bool is_audio_valid = !has_audio || write_audio(source, directory / "audio.wav", directory);
+  size_t file_count = 0;
+  const bool are_clouds_valid = !has_clouds || write_point_clouds(source, directory, file_count);
+  output.commit_files();
+  if (has_clouds) write_log_line("wrote {} PLY files to {}", file_count, options.output_path.string());
+  return is_audio_valid && are_clouds_valid;
+}
+
+bool write_audio_mix(ExportSource& source, const fs::path& path) {
+  PendingFile output(path);
+  const bool is_valid = write_audio(source, output.get_temporary_path(), {});
+  if (!exists(output.get_temporary_path())) return false;
+  output.commit_file();
+  write_log_line("wrote the sum of the audio tracks to {}", path.string());
+  return is_valid;
 }
 
 }  // namespace
@@ -148,23 +151,27 @@ bool export_recording(const ExportOptions& options) {
     if (matches_pattern(pattern, output) && !is_directory(output))
       throw InputError(fmt::format("{}: expected NAME.mp4, NAME.wav or a directory", output.string()));
   }
-  if (!is_video && (options.view || !options.stage_name.empty()))
-    throw InputError(fmt::format("--view and --stage need an output that ends with .mp4, not {}", output.string()));
+  if (!is_video && (options.view || !options.stage_name.empty() || options.speed != 1))
+    throw InputError(
+        fmt::format("--speed, --view and --stage need an output that ends with .mp4, not {}", output.string()));
   if (is_video || is_audio) {
     if (options.is_layout_only)
       throw InputError(fmt::format("--layout-only needs a directory, not {}", output.string()));
-    if (exists(symlink_status(output))) throw InputError(fmt::format("{}: the file exists", output.string()));
-    if (!is_directory(absolute(output).parent_path()))
-      throw InputError(fmt::format("{}: no such directory", output.parent_path().string()));
+    check_new_file(output);
   }
   ExportSource source(options, /*uses_index=*/!options.is_layout_only);
-  if (is_audio && !source.has_audio()) throw InputError(fmt::format("{}: has no audio track", options.file.string()));
+  if (is_audio && !source.has_audio())
+    throw InputError(fmt::format("{}: has no audio track{}", options.file.string(),
+                                 options.muted_tracks.empty() ? "" : " that --mute leaves"));
+  if (!options.is_layout_only) {
+    if (source.has_audio()) check_audio_length(source);
+    source.log_missing_material(/*includes_streams=*/!is_audio);
+  }
   bool is_written = false;
   if (is_video) {
     is_written = write_video(source, output);
   } else {
-    is_written = is_audio ? write_audio(source, output, {}) : write_directory(source);
-    if (is_audio && exists(output)) write_log_line("wrote the sum of the audio tracks to {}", output.string());
+    is_written = is_audio ? write_audio_mix(source, output) : write_directory(source);
   }
   return source.check_chunks() && is_written;
 }

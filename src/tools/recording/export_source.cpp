@@ -1,8 +1,10 @@
 #include "tools/recording/export_source.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 
+#include "platform/files/json_field.h"
 #include "sdk/rgbd/embedded_payload.h"
 #include "tools/recording/recorded_layout.h"
 
@@ -16,6 +18,14 @@ SiteId get_site_id(std::string_view stream_name) {
   return parse_stream_name(stream_name).value_or(StreamId{}).site;
 }
 
+uint64_t to_ns(double seconds) {
+  return static_cast<uint64_t>(std::min(seconds, kMaxSeconds) * 1e9);
+}
+
+uint64_t read_time_ns(const JsonField& microseconds) {
+  return 1000 * static_cast<uint64_t>(microseconds.get_number({.maximum = 9e15}));
+}
+
 }  // namespace
 
 ExportSource::ExportSource(const ExportOptions& options, bool uses_index)
@@ -27,14 +37,38 @@ ExportSource::ExportSource(const ExportOptions& options, bool uses_index)
             for (const SiteLayout& site : parse_layout(text, options_.file).sites)
               first_sites_.try_emplace(make_site_id(site.site_name), site);
           },
-          uses_index)),
+          uses_index, [this](std::string_view text) { take_text_ = text; })),
       source_(options.file, summary_) {
   for (const std::string& stream : options.streams) check_stream(options.file, summary_, stream);
+  for (const std::string& name : options.muted_tracks) {
+    if (std::ranges::none_of(std::views::keys(summary_.tracks), std::bind_front(matches_pattern, name))) {
+      throw InputError(fmt::format("--mute is {:?}, but the recording's tracks are: {}", name,
+                                   fmt::join(std::views::keys(summary_.tracks), ", ")));
+    }
+  }
+}
+
+uint64_t ExportSource::get_start_time_ns() const {
+  return summary_.start_time_ns + to_ns(options_.start_seconds);
+}
+
+double ExportSource::get_selected_seconds() const {
+  return std::min({options_.duration_seconds, summary_.duration_seconds - options_.start_seconds, kMaxSeconds});
+}
+
+bool ExportSource::is_stream_selected(std::string_view stream_name) const {
+  return options_.streams.empty() ||
+         std::ranges::count(options_.streams, parse_stream_name(stream_name), parse_stream_name) > 0;
+}
+
+bool ExportSource::is_muted(std::string_view track_name) const {
+  return std::ranges::any_of(options_.muted_tracks, [&](const std::string& pattern) {
+    return matches_pattern(pattern, std::string(track_name));
+  });
 }
 
 void ExportSource::read_selection(Duration lead, const ItemHandler& handle_item) {
-  const auto to_ns = [](double seconds) { return static_cast<uint64_t>(std::min(seconds, kMaxSeconds) * 1e9); };
-  const uint64_t start_time_ns = summary_.start_time_ns + to_ns(options_.start_seconds);
+  const uint64_t start_time_ns = get_start_time_ns();
   const uint64_t first_time_ns = start_time_ns - std::min<uint64_t>(start_time_ns, lead / 1ns);
   const uint64_t end_time_ns = start_time_ns + to_ns(options_.duration_seconds);
   source_.read_recording([&](RecordingReader& reader) {
@@ -44,18 +78,15 @@ void ExportSource::read_selection(Duration lead, const ItemHandler& handle_item)
       for (const SiteLayout& site : parse_layout(text, options_.file).sites) sites[make_site_id(site.site_name)] = site;
     });
     // A layout can lie between the frames of one instant. It applies from the next, so that an instant has one stage.
-    SiteLayouts instant_sites;
     std::optional<uint64_t> instant_time_ns;
     while (const auto item = reader.read_frame()) {
       if (item->instant_time_ns < first_time_ns || item->instant_time_ns >= end_time_ns) continue;
       if (!item->track) {
-        if (!options_.streams.empty() &&
-            std::ranges::count(options_.streams, parse_stream_name(item->stream_name), parse_stream_name) == 0)
-          continue;
-        if (std::exchange(instant_time_ns, item->instant_time_ns) != item->instant_time_ns) instant_sites = sites;
+        if (!is_stream_selected(item->stream_name)) continue;
+        if (std::exchange(instant_time_ns, item->instant_time_ns) != item->instant_time_ns) instant_sites_ = sites;
       }
       const Duration time(static_cast<int64_t>(item->instant_time_ns - start_time_ns) / 1000);
-      handle_item(*item, time, instant_sites[get_site_id(item->stream_name)]);
+      handle_item(*item, time, instant_sites_[get_site_id(item->stream_name)]);
     }
   });
 }
@@ -80,7 +111,37 @@ std::set<SiteId> ExportSource::list_studio_relative_sites() {
 }
 
 bool ExportSource::has_audio() const {
-  return std::ranges::any_of(std::views::values(summary_.tracks), is_audio_track, &TrackSummary::declaration);
+  return std::ranges::any_of(summary_.tracks, [this](const auto& entry) {
+    return is_audio_track(entry.second.declaration) && !is_muted(entry.first);
+  });
+}
+
+void ExportSource::log_missing_material(bool includes_streams) const {
+  const double end_seconds =
+      options_.start_seconds + (std::isinf(options_.duration_seconds) ? 0 : options_.duration_seconds);
+  // The last frame lasts for a period, and the message has one decimal.
+  if (end_seconds > summary_.duration_seconds + to_seconds(summary_.tick_period) + 0.05) {
+    write_log_line("warning: {} ends at {:.1f} s, but the selection reaches {:.1f} s", options_.file.string(),
+                   summary_.duration_seconds, end_seconds);
+  }
+  if (take_text_.empty()) return;
+  // A gap names a stream, a track, or else a whole site or file. A track that is wholly lost has no known format.
+  const auto is_exported = [&](const std::string& name) {
+    if (parse_stream_name(name)) return includes_streams && is_stream_selected(name);
+    const auto track = summary_.tracks.find(name);
+    return track == summary_.tracks.end() || (is_audio_track(track->second.declaration) && !is_muted(name));
+  };
+  const nlohmann::json root = parse_json(take_text_, options_.file);
+  JsonField::Document document{.file_name = options_.file};
+  for (const JsonField& gap : JsonField(root, "take", document).get_member("gaps").get_elements(0, SIZE_MAX)) {
+    if (read_time_ns(gap.get_member("start_us")) >= get_start_time_ns() + to_ns(options_.duration_seconds) ||
+        (options_.start_seconds > 0 && read_time_ns(gap.get_member("end_us")) < get_start_time_ns()) ||
+        !is_exported(gap.get_member("source").get_string()))
+      continue;
+    std::string text = gap.get_member("text").get_string();
+    std::ranges::replace_if(text, [](unsigned char character) { return character < ' '; }, '?');
+    write_log_line("warning: the export covers a gap of the take: {}", text);
+  }
 }
 
 bool ExportSource::check_chunks() const {

@@ -26,15 +26,29 @@ class ExportSource {
   // Logs an error and returns false if a part that was read is damaged or cut off.
   [[nodiscard]] bool check_chunks() const;
 
+  // Logs what the selection lacks: the gaps that a merged take lists, and the time past the recording's end.
+  void log_missing_material(bool includes_streams) const;
+
+  // Whether the recording has an audio track that is not muted.
   [[nodiscard]] bool has_audio() const;
+  [[nodiscard]] bool is_muted(std::string_view track_name) const;
+  // From the start of the selection to its end, or to the recording's last frame or message. May be negative.
+  [[nodiscard]] double get_selected_seconds() const;
   [[nodiscard]] const ExportOptions& get_options() const { return options_; }
   [[nodiscard]] const RecordingSummary& get_summary() const { return summary_; }
   // The last state of every site that the recording names, or an empty text.
   [[nodiscard]] const std::string& get_layout_text() const { return layout_text_; }
   [[nodiscard]] const SiteLayouts& get_first_sites() const { return first_sites_; }
+  // Within an ItemHandler, all sites at the start of the last frame's instant.
+  [[nodiscard]] const SiteLayouts& get_instant_sites() const { return instant_sites_; }
 
  private:
+  [[nodiscard]] bool is_stream_selected(std::string_view stream_name) const;
+  [[nodiscard]] uint64_t get_start_time_ns() const;
+
   const ExportOptions& options_;
+  std::string take_text_;  // The report of a merged take.
+  SiteLayouts instant_sites_;
   std::string layout_text_;
   SiteLayouts first_sites_;
   RecordingSummary summary_;
@@ -53,6 +67,8 @@ class DecodeFailures {
 };
 
 bool is_audio_track(const TrackDeclaration& track);
+// Throws InputError if the selection is too long for a WAV file.
+void check_audio_length(const ExportSource& source);
 // Writes the sum of the audio tracks to mix_path and, unless track_directory is empty, each track to SITE+NAME.wav in
 // it. All have the length of the selection. Returns false if a message is not valid audio, or if the selection is
 // empty, which leaves no mix_path.

@@ -7,6 +7,7 @@
 
 #include "sdk/rgbd/payload_decoder.h"
 #include "tools/recording/export_source.h"
+#include "tools/recording/pending_file.h"
 #include "tools/recording/point_renderer.h"
 #include "tools/recording/video_encoder.h"
 
@@ -33,8 +34,11 @@ struct StoredFrame {
 
 using FrameSet = std::map<std::string, std::shared_ptr<const StoredFrame>, std::less<>>;
 
-// The eye, and the point that it looks at. For one stage, that is the viewer page's close-up.
-std::array<Eigen::Vector3d, 2> choose_view(const ExportSource& source) {
+// The eye, and the point that it looks at.
+using View = std::array<Eigen::Vector3d, 2>;
+
+// For one stage, that is the viewer page's close-up. `sites` has at least the source's first sites.
+View choose_view(const ExportSource& source, const SiteLayouts& sites) {
   const ExportOptions& options = source.get_options();
   if (const auto& view = options.view) return {Eigen::Vector3d(view->data()), Eigen::Vector3d(view->data() + 3)};
   Eigen::AlignedBox3d stages;
@@ -46,7 +50,7 @@ std::array<Eigen::Vector3d, 2> choose_view(const ExportSource& source) {
           return parse_stream_name(name).value_or(StreamId{}).site == site_id;
         });
     if (options.stage_name.empty() ? has_stream : id == make_site_id(options.stage_name))
-      stages.extend(Eigen::Vector3f(site.stage.data()).cast<double>());
+      stages.extend(Eigen::Vector3f(sites.at(id).stage.data()).cast<double>());
   }
   if (stages.isEmpty() && !options.stage_name.empty())
     throw InputError(fmt::format("--stage is {:?}, but the recording's sites are: {}", options.stage_name,
@@ -61,24 +65,29 @@ std::array<Eigen::Vector3d, 2> choose_view(const ExportSource& source) {
           center + Eigen::Vector3d(0, 1.15, 0)};
 }
 
-PointRenderer create_renderer(const ExportSource& source) {
-  const auto [eye, target] = choose_view(source);
+std::shared_ptr<const PointRenderer> create_renderer(const ExportSource& source, const View& view) {
+  const auto& [eye, target] = view;
   if (!eye.allFinite() || !target.allFinite() || eye == target)
     throw InputError("--view must be two different points, with finite coordinates");
   const auto [width, height] = source.get_options().picture_size;
   if (width % 2 != 0 || height % 2 != 0)
     throw InputError(fmt::format("--size is {}x{}, expected even numbers", width, height));
-  return {{eye.x(), eye.y(), eye.z()}, {target.x(), target.y(), target.z()}, width, height};
+  return std::make_shared<const PointRenderer>(std::array{eye.x(), eye.y(), eye.z()},
+                                               std::array{target.x(), target.y(), target.z()}, width, height);
 }
 
 class PictureSequence {
  public:
-  PictureSequence(const PointRenderer& renderer, Duration period, VideoEncoder& encoder)
-      : renderer_(renderer), period_(period), encoder_(encoder) {}
+  PictureSequence(const ExportSource& source, Duration period, VideoEncoder& encoder)
+      : source_(source), period_(period), encoder_(encoder) {
+    update_view(source.get_first_sites());
+  }
 
   void add_frame(const RecordedFrame& frame, Duration time, const SiteLayout& site) {
-    if (time - get_picture_time() > kMaxPause) throw InputError("the recording has no frame for over 6 hours");
-    while (time > get_picture_time() + period_ / 2) start_picture();
+    // The pictures before the first frame have its view, which may differ from that of the first layout.
+    if (!instant_time_) update_view(source_.get_instant_sites());
+    start_pictures_before(time);
+    if (std::exchange(instant_time_, time) != time) update_view(source_.get_instant_sites());
     StoredFrame stored{std::string(frame.stream_name), time, {}, site.stage, site.stage_yaw_radians};
     stored.layers.emplace_back(frame.payload.begin(), frame.payload.end());
     for (const RecordedLayer& layer : frame.upper_layers)
@@ -88,8 +97,12 @@ class PictureSequence {
   }
 
   // Returns whether the selection has a frame, and all are payloads.
-  bool finish_sequence(double duration_seconds) {
-    if (picture_count_ == 0 || to_seconds(get_picture_time() + period_ / 2) < duration_seconds) start_picture();
+  bool finish_sequence() {
+    // The selection may end within a gap.
+    if (has_selected_frame_)
+      start_pictures_before(Duration(std::llround(1e6 * source_.get_selected_seconds())) - period_ / 2);
+    if (picture_count_ == 0 || to_seconds(get_picture_time() + period_ / 2) < source_.get_options().duration_seconds)
+      start_picture();
     while (!pictures_.empty()) write_picture();
     if (!has_selected_frame_) write_log_line("viewcast: the selected streams and times have no frame");
     return failures_.check_streams() && has_selected_frame_;
@@ -101,11 +114,28 @@ class PictureSequence {
  private:
   [[nodiscard]] Duration get_picture_time() const { return picture_count_ * period_; }
 
+  // The view follows a stage that moves, as on the take page.
+  void update_view(const SiteLayouts& sites) {
+    const View view = choose_view(source_, sites);
+    if (renderer_ && view == view_) return;
+    view_ = view;
+    renderer_ = create_renderer(source_, view);
+  }
+
+  // Starts the pictures that precede the one which is nearest to `time`.
+  void start_pictures_before(Duration time) {
+    if (time - get_picture_time() > kMaxPause) throw InputError("the recording has no frame for over 6 hours");
+    while (time > get_picture_time() + period_ / 2) start_picture();
+  }
+
   void start_picture() {
-    std::erase_if(frames_,
-                  [this](const auto& entry) { return get_picture_time() - entry.second->time > kMaxFrameAge; });
+    std::erase_if(frames_, [this](const auto& entry) {
+      return get_picture_time() - entry.second->time > std::max(kMaxFrameAge, period_);
+    });
     ++picture_count_;
-    pictures_.push_back(std::async(std::launch::async, [this, frames = frames_] { return render_frames(frames); }));
+    pictures_.push_back(std::async(std::launch::async, [this, frames = frames_, renderer = renderer_] {
+      return render_frames(frames, *renderer);
+    }));
     if (pictures_.size() > std::min(std::thread::hardware_concurrency(), kMaxThreadCount)) write_picture();
   }
 
@@ -114,7 +144,7 @@ class PictureSequence {
     pictures_.pop_front();
   }
 
-  std::string render_frames(const FrameSet& frames) {
+  std::string render_frames(const FrameSet& frames, const PointRenderer& renderer) {
     rgbd::PayloadDecoder decoder;
     std::vector<CameraCloud> clouds;
     for (const auto& frame : std::views::values(frames)) {
@@ -131,10 +161,13 @@ class PictureSequence {
         failures_.add_failure(frame->stream_name, error.what());
       }
     }
-    return renderer_.render_picture(clouds);
+    return renderer.render_picture(clouds);
   }
 
-  const PointRenderer& renderer_;
+  const ExportSource& source_;
+  View view_;
+  std::shared_ptr<const PointRenderer> renderer_;
+  std::optional<Duration> instant_time_;  // Of the last frame.
   Duration period_;
   VideoEncoder& encoder_;
   FrameSet frames_;
@@ -145,43 +178,35 @@ class PictureSequence {
   std::deque<std::future<std::string>> pictures_;  // Last, since its destructor waits for the tasks.
 };
 
-// Removes the file when it goes out of scope.
-struct TemporaryFile {
-  ~TemporaryFile() {
-    std::error_code ignored_error;
-    std::filesystem::remove(path, ignored_error);
-  }
-
-  std::filesystem::path path;
-};
-
 }  // namespace
 
 bool write_video(ExportSource& source, const std::filesystem::path& path) {
-  const PointRenderer renderer = create_renderer(source);
+  // Refuses a bad --view, --stage or --size before the audio is decoded.
+  create_renderer(source, choose_view(source, source.get_first_sites()));
   const RecordingSummary& summary = source.get_summary();
   if (summary.streams.empty()) throw InputError(fmt::format("{}: has no stream", source.get_options().file.string()));
-  TemporaryFile audio;
+  const PendingFile audio(path);  // It is never committed.
+  const std::filesystem::path audio_path = source.has_audio() ? audio.get_temporary_path() : "";
   bool is_valid = true;
   if (source.has_audio()) {
-    audio.path = fmt::format("{}.{}.wav", path.string(), getpid());
-    is_valid = write_audio(source, audio.path, {});
-    if (!exists(audio.path)) return false;
+    is_valid = write_audio(source, audio_path, {});
+    if (!exists(audio_path)) return false;
   }
   const auto [width, height] = source.get_options().picture_size;
   const Duration period = summary.tick_period > 0us ? std::max(summary.tick_period, kMinPeriod) : kDefaultPeriod;
-  TemporaryFile unfinished_video{path};
-  VideoEncoder encoder({width, height, period}, audio.path, path);
-  PictureSequence sequence(renderer, period, encoder);
-  source.read_selection(kMaxFrameAge, [&](const RecordedFrame& item, Duration time, const SiteLayout& site) {
-    if (!item.track) sequence.add_frame(item, time, site);
-  });
-  is_valid &= sequence.finish_sequence(source.get_options().duration_seconds);
+  PendingFile video(path);
+  VideoEncoder encoder({width, height, period, source.get_options().speed}, audio_path, video.get_temporary_path());
+  PictureSequence sequence(source, period, encoder);
+  source.read_selection(std::max(kMaxFrameAge, period),
+                        [&](const RecordedFrame& item, Duration time, const SiteLayout& site) {
+                          if (!item.track) sequence.add_frame(item, time, site);
+                        });
+  is_valid &= sequence.finish_sequence();
   encoder.finish_file();
   if (!sequence.has_selected_frame()) return false;
-  unfinished_video.path.clear();
+  video.commit_file();
   write_log_line("wrote {} pictures {} sound to {}", sequence.get_picture_count(),
-                 audio.path.empty() ? "without" : "with", path.string());
+                 audio_path.empty() ? "without" : "with", path.string());
   return is_valid;
 }
 

@@ -65,9 +65,12 @@ struct ExportOptions {
   std::optional<std::array<double, 6>> view;
   std::string stage_name;
   std::array<int, 2> picture_size{1280, 720};
+  double speed = 1;                       // Of an MP4 file. It also changes the sound's pitch.
+  std::vector<std::string> muted_tracks;  // Left out of the sound.
 };
 
-// Returns false if no frame is selected, or some could not be read or decoded; all others are written.
+// Returns false if no frame is selected, or some could not be read or decoded; all others are written. Logs the
+// gaps of a merged take within the selection. An exception leaves no file.
 bool export_recording(const ExportOptions& options);
 
 // Prints one line for each stream and track. Returns false if the file is corrupt or truncated.

@@ -14,14 +14,17 @@ std::ifstream open_recording(const std::filesystem::path& file) {
 }
 
 RecordingSummary summarize_file(const std::filesystem::path& file,
-                                const std::function<void(std::string_view)>& layout_handler, bool uses_index) {
+                                const std::function<void(std::string_view)>& layout_handler, bool uses_index,
+                                const std::function<void(std::string_view)>& take_report_handler) {
   std::ifstream input = open_recording(file);
   RecordingReader reader(input, file);
   reader.set_layout_handler(layout_handler);
+  reader.set_document_handler(kTakeTopic, take_report_handler);
   if (uses_index) reader.skip_chunks_outside({});
   RecordingSummary summary = summarize_recording(reader);
   // The damaged chunk may be the only one that was read of a stream or track.
-  if (uses_index && summary.integrity == FileIntegrity::kCorrupt) return summarize_file(file, layout_handler);
+  if (uses_index && summary.integrity == FileIntegrity::kCorrupt)
+    return summarize_file(file, layout_handler, false, take_report_handler);
   if (!reader.get_damage().empty()) write_log_line("warning: {}", reader.get_damage());
   if (summary.streams.empty() && summary.tracks.empty())
     throw InputError(fmt::format("{}: has no viewcast.frame messages", file.string()));

@@ -15,10 +15,11 @@ namespace viewcast::recording {
 
 std::ifstream open_recording(const std::filesystem::path& file);
 // Logs a warning for a damaged file, and rejects one without frames or messages. With uses_index, only the
-// summary's names and start time are exact: see RecordingReader::skip_chunks_outside.
+// summary's names, start time and duration are exact: see RecordingReader::skip_chunks_outside.
 RecordingSummary summarize_file(const std::filesystem::path& file,
                                 const std::function<void(std::string_view)>& layout_handler = {},
-                                bool uses_index = false);
+                                bool uses_index = false,
+                                const std::function<void(std::string_view)>& take_report_handler = {});
 // Logs an error and returns false if a part of the file is damaged or cut off.
 bool check_integrity(const std::filesystem::path& file, const RecordingSummary& summary);
 void check_stream(const std::filesystem::path& file, const RecordingSummary& summary, const std::string& stream_name);

@@ -211,6 +211,7 @@ bool RecordingReader::seek_next_chunk(uint64_t end_offset) {
   return false;
 }
 
+// The section may have any size, so it is read record by record. It is used only if its CRC matches.
 void RecordingReader::read_summary_section() {
   constexpr size_t kTrailerSize = kFooterSize + kMagic.size();
   input_.clear();
@@ -223,21 +224,42 @@ void RecordingReader::read_summary_section() {
     footer.read_integer<uint64_t>();  // The start of the summary's offsets.
     const auto crc = footer.read_integer<uint32_t>();
     const uint64_t end_offset = file_offset_ - sizeof crc;
-    if (start_offset > end_offset || end_offset - start_offset > kMaxRecordSize) return;
+    if (start_offset > end_offset) return;
     seek_file(start_offset);
-    FieldReader records = read_file_bytes(end_offset - start_offset);
-    if (crc != compute_crc32(records.get_remaining_bytes())) return;
-    for (Opcode opcode{}; (opcode = Opcode{records.read_integer<uint8_t>()}) != Opcode::kFooter;) {
-      const FieldReader fields(records.read_bytes(records.read_integer<uint64_t>()));
-      if (opcode == Opcode::kChannel) add_channel(fields);
-      if (opcode == Opcode::kChunkIndex) add_chunk_index(fields);
+    uint32_t actual_crc = 0;
+    const auto read_checked_bytes = [&](uint64_t size) {
+      if (size > std::min<uint64_t>(kMaxRecordSize, end_offset - file_offset_))
+        throw MalformedRecord("a record exceeds the summary section");
+      const FieldReader fields = read_file_bytes(size);
+      actual_crc = compute_crc32(fields.get_remaining_bytes(), actual_crc);
+      return fields;
+    };
+    std::vector<ByteVector> channel_records;
+    std::map<uint64_t, ChunkIndex> chunk_indexes;
+    for (Opcode opcode{}; opcode != Opcode::kFooter;) {
+      FieldReader header = read_checked_bytes(kRecordHeaderSize);
+      opcode = Opcode{header.read_integer<uint8_t>()};
+      // A damaged footer points into the data section.
+      if (opcode == Opcode::kInvalid || opcode == Opcode::kChunk || opcode == Opcode::kMessage) return;
+      const FieldReader fields =
+          read_checked_bytes(opcode == Opcode::kFooter ? end_offset - file_offset_ : header.read_integer<uint64_t>());
+      if (opcode == Opcode::kChannel)
+        channel_records.emplace_back(fields.get_remaining_bytes().begin(), fields.get_remaining_bytes().end());
+      if (opcode != Opcode::kChunkIndex) continue;
+      auto [offset, chunk] = decode_chunk_index(fields);
+      if (offset < chunk.end_offset && chunk.end_offset < end_offset)
+        chunk_indexes.try_emplace(offset, std::move(chunk));
     }
+    if (actual_crc != crc) return;
+    for (const ByteVector& record : channel_records) add_channel(FieldReader(record));
+    chunk_indexes_.merge(chunk_indexes);
   } catch (const MalformedRecord&) {
     return;  // decode_message reports each channel that stays unknown.
   }
 }
 
-void RecordingReader::add_chunk_index(FieldReader fields) {
+// Returns the chunk's offset too.
+std::pair<uint64_t, RecordingReader::ChunkIndex> RecordingReader::decode_chunk_index(FieldReader fields) {
   ChunkIndex chunk{.times = {fields.read_integer<uint64_t>(), fields.read_integer<uint64_t>()}};
   const auto offset = fields.read_integer<uint64_t>();
   const auto chunk_size = fields.read_integer<uint64_t>();
@@ -246,9 +268,7 @@ void RecordingReader::add_chunk_index(FieldReader fields) {
     entries.read_integer<uint64_t>();  // The offset of the channel's message index.
   }
   chunk.end_offset = offset + chunk_size + fields.read_integer<uint64_t>();
-  // file_offset_ is the end of the summary section.
-  if (offset < chunk.end_offset && chunk.end_offset < file_offset_)
-    chunk_indexes_.try_emplace(offset, std::move(chunk));
+  return {offset, std::move(chunk)};
 }
 
 void RecordingReader::skip_chunks_outside(LogTimeRange range) {
@@ -269,6 +289,7 @@ void RecordingReader::skip_chunks_outside(LogTimeRange range) {
       if (is_known && !channel->second.stream_name.empty())
         latest_start_time_ns = std::min(latest_start_time_ns, end_time_ns);
     }
+    if (chunk.is_skipped) skipped_end_time_ns_ = std::max(skipped_end_time_ns_, end_time_ns);
   }
 }
 
@@ -411,7 +432,7 @@ std::optional<RecordedFrame> RecordingReader::decode_message(FieldReader fields)
 
 RecordingSummary summarize_recording(RecordingReader& reader) {
   RecordingSummary summary;
-  uint64_t end_time_ns = 0;
+  uint64_t end_time_ns = reader.get_skipped_end_time_ns();
   while (const auto frame = reader.read_frame()) {
     summary.start_time_ns = std::min(summary.start_time_ns, frame->instant_time_ns);
     end_time_ns = std::max(end_time_ns, frame->instant_time_ns);

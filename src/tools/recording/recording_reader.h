@@ -41,6 +41,8 @@ class RecordingReader {
   // If the file has an intact index, read_frame skips the chunks outside `range`, except those that describe the file:
   // with a layout, with the first message of a channel, or possibly with the earliest frame. Call it before read_frame.
   void skip_chunks_outside(LogTimeRange range);
+  // The latest log time in the chunks that skip_chunks_outside has excluded, or 0.
+  [[nodiscard]] uint64_t get_skipped_end_time_ns() const { return skipped_end_time_ns_; }
   // Describes the first damage. After the last frame, it is empty if the data section was complete.
   [[nodiscard]] const std::string& get_damage() const { return damage_; }
   // Rises wherever records are missing.
@@ -86,7 +88,7 @@ class RecordingReader {
   ByteSpan read_search_block(MutableByteSpan block);
   bool seek_next_chunk(uint64_t end_offset);
   void read_summary_section();
-  void add_chunk_index(FieldReader fields);
+  static std::pair<uint64_t, ChunkIndex> decode_chunk_index(FieldReader fields);
   Record read_record();
   FieldReader read_file_bytes(size_t size);
   void open_chunk(FieldReader fields);
@@ -103,7 +105,8 @@ class RecordingReader {
   FieldReader chunk_records_;  // What is left of the open chunk, in one of the two buffers.
   std::map<uint16_t, Channel> channels_;
   std::map<uint64_t, ChunkIndex> chunk_indexes_;  // By offset.
-  bool follows_chunk_ = false;                    // The last record of the file was a chunk or its index.
+  uint64_t skipped_end_time_ns_ = 0;
+  bool follows_chunk_ = false;  // The last record of the file was a chunk or its index.
   bool is_finished_ = false;
   std::string damage_;
   size_t damage_count_ = 0;
@@ -147,8 +150,8 @@ struct RecordingSummary {
   FileIntegrity integrity = FileIntegrity::kIntact;
   uint64_t start_time_ns = UINT64_MAX;
   uint64_t first_instant_time_ns = UINT64_MAX;
-  double duration_seconds = 0;
-  Duration tick_period{};  // As in RecordedFrame, of the last frame.
+  double duration_seconds = 0;  // Includes the chunks that were skipped.
+  Duration tick_period{};       // As in RecordedFrame, of the last frame.
 };
 
 // Reads all remaining frames.

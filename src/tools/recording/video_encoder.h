@@ -11,7 +11,8 @@ namespace viewcast::recording {
 struct VideoFormat {
   int width = 0;
   int height = 0;
-  Duration period{};
+  Duration period{};  // In the recording.
+  double speed = 1;
 };
 
 class VideoEncoder {
@@ -22,14 +23,17 @@ class VideoEncoder {
   VideoEncoder& operator=(const VideoEncoder&) = delete;
   ~VideoEncoder() { wait_for_exit(); }
 
-  // These two throw std::runtime_error if ffmpeg fails. A picture has red, green and blue of each pixel.
+  // These two throw std::runtime_error if ffmpeg fails, or its file is not whole. A picture has red, green and blue of
+  // each pixel.
   void write_picture(std::string_view picture);
   void finish_file();
 
  private:
-  // Returns whether ffmpeg has succeeded.
-  bool wait_for_exit();
+  // Returns ffmpeg's wait status, or -1.
+  int wait_for_exit();
+  [[noreturn]] void throw_failure(int status) const;
 
+  std::filesystem::path path_;
   FileDescriptor input_;
   pid_t process_id_ = 0;
 };

@@ -27,9 +27,10 @@ WavFile::WavFile(const std::filesystem::path& path)
   if (file_.get() < 0) throw InputError(fmt::format("{}: {}", path.string(), std::generic_category().message(errno)));
 }
 
-void WavFile::check_length(int64_t sample_count) const {
+void WavFile::check_length(const std::filesystem::path& path, int64_t sample_count) {
   if (sample_count > kMaxSampleCount)
-    throw InputError(fmt::format("{}: a WAV file holds 6.2 hours; select less with --duration-s", path_.string()));
+    throw InputError(
+        fmt::format("{}: a file with sound holds 6.2 hours; select less with --duration-s", path.string()));
 }
 
 void WavFile::write_bytes(int64_t offset, std::span<const std::byte> bytes) {
@@ -42,7 +43,7 @@ void WavFile::write_bytes(int64_t offset, std::span<const std::byte> bytes) {
 
 void WavFile::add_samples(int64_t first_index, std::span<const int16_t> samples) {
   samples = samples.subspan(std::clamp<int64_t>(-first_index * kChannelCount, 0, std::ssize(samples)));
-  check_length(first_index);
+  check_length(path_, first_index);
   const int64_t offset = kHeaderSize + (std::max<int64_t>(first_index, 0) * kBlockSize);
   std::vector<int16_t> sums(samples.size());  // What lies past the end of the file stays 0.
   check_system_call(pread(file_.get(), sums.data(), samples.size_bytes(), offset), path_.c_str());
@@ -53,7 +54,7 @@ void WavFile::add_samples(int64_t first_index, std::span<const int16_t> samples)
 }
 
 void WavFile::finish_file(int64_t sample_count) {
-  check_length(sample_count);
+  check_length(path_, sample_count);
   const auto data_size = static_cast<uint32_t>(sample_count * kBlockSize);
   ByteVector header;
   append_fields(header, to_bytes("RIFF"), static_cast<uint32_t>(data_size + kHeaderSize - 8), to_bytes("WAVEfmt "),
@@ -64,7 +65,6 @@ void WavFile::finish_file(int64_t sample_count) {
   check_system_call(ftruncate(file_.get(), kHeaderSize + data_size), path_.c_str());
   sync_file(file_.get());
   close_file(std::move(file_));
-  sync_parent_directory(path_);
 }
 
 }  // namespace viewcast::recording

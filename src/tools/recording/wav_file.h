@@ -15,6 +15,9 @@ class WavFile {
   // The format's sizes have 32 bits, which hold 6.2 hours.
   static constexpr int64_t kMaxSampleCount = (int64_t{1} << 30) - 64;
 
+  // Throws InputError, naming `path`, if sample_count exceeds kMaxSampleCount.
+  static void check_length(const std::filesystem::path& path, int64_t sample_count);
+
   // The file must not exist.
   explicit WavFile(const std::filesystem::path& path);
 
@@ -24,7 +27,6 @@ class WavFile {
   void finish_file(int64_t sample_count);
 
  private:
-  void check_length(int64_t sample_count) const;
   void write_bytes(int64_t offset, std::span<const std::byte> bytes);
 
   std::filesystem::path path_;

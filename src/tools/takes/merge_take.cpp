@@ -1,6 +1,7 @@
 // Merges the files of a take into one indexed recording, in the order of their times, and appends what it lacks.
 //
 // A file's frames are in order, and so are its messages, but the two lag each other. So each file has two cursors.
+// A read may fail for only one of them, so the damage of both counts.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -8,6 +9,7 @@
 #include <set>
 
 #include "core/base/identifiers.h"
+#include "tools/recording/pending_file.h"
 #include "tools/recording/recording_file.h"
 #include "tools/recording/recording_sink.h"
 #include "tools/takes/duplicate_filter.h"
@@ -35,13 +37,14 @@ struct Cursor {
     while ((item = reader.read_frame())) {
       item->instant_time_ns += offset_ns;
       item->capture_time_ns += offset_ns;
-      if (std::exchange(damage_count, reader.get_damage_count()) != reader.get_damage_count() && !reads_tracks)
-        damaged_ranges.push_back({previous_time_ns, item->instant_time_ns});
+      if (std::exchange(damage_count, reader.get_damage_count()) != reader.get_damage_count()) {
+        const auto [start_time_ns, end_time_ns] = std::minmax(previous_time_ns, item->instant_time_ns);
+        damaged_ranges.push_back({start_time_ns, end_time_ns});
+      }
       previous_time_ns = item->instant_time_ns;
       if (item->track.has_value() == reads_tracks) return;
     }
-    if (reader.get_damage_count() != damage_count && !reads_tracks &&
-        reader.get_integrity() == recording::FileIntegrity::kCorrupt)
+    if (reader.get_damage_count() != damage_count && reader.get_integrity() == recording::FileIntegrity::kCorrupt)
       damaged_ranges.push_back({previous_time_ns, UINT64_MAX});
   }
 
@@ -67,6 +70,25 @@ struct InputFile {
     if (!report_text.empty()) first_report = parse_part_report(report_text, path);
   }
 
+  // In order, and without overlaps. A range starts at 0 if the file's start is damaged.
+  [[nodiscard]] std::vector<recording::LogTimeRange> list_damaged_ranges() const {
+    std::vector<recording::LogTimeRange> ranges = frames.damaged_ranges;
+    ranges.insert(ranges.end(), messages.damaged_ranges.begin(), messages.damaged_ranges.end());
+    // A part's last report accounts for a file that ends early, as far as `frames` has read it.
+    if (!first_report && ranges.empty() && frames.reader.get_damage_count() > 0)
+      ranges.push_back({frames.previous_time_ns, UINT64_MAX});
+    if (ranges.empty() && messages.reader.get_integrity() > frames.reader.get_integrity())
+      ranges.push_back({messages.previous_time_ns, UINT64_MAX});
+    std::ranges::sort(ranges, {}, &recording::LogTimeRange::start_time_ns);
+    std::vector<recording::LogTimeRange> joined_ranges;
+    for (const recording::LogTimeRange& range : ranges) {
+      if (joined_ranges.empty() || range.start_time_ns > joined_ranges.back().end_time_ns)
+        joined_ranges.push_back(range);
+      joined_ranges.back().end_time_ns = std::max(joined_ranges.back().end_time_ns, range.end_time_ns);
+    }
+    return joined_ranges;
+  }
+
   fs::path path;
   Cursor frames;
   Cursor messages;
@@ -75,6 +97,26 @@ struct InputFile {
   std::string take_text;                   // The report of a file that is itself a merged take.
   Duration offset{};
 };
+
+// Whether the first bytes are only a prefix of the magic number or zeros, as after a full disk or a power cut, or
+// cannot be read. A file of another format holds something else.
+bool has_blank_start(const fs::path& path) {
+  std::ifstream input = recording::open_recording(path);
+  std::array<uint8_t, recording::kMagic.size()> bytes{};
+  input.read(reinterpret_cast<char*>(bytes.data()), bytes.size());
+  const auto mismatch = std::ranges::mismatch(bytes, recording::kMagic).in1;
+  return mismatch != bytes.end() && std::all_of(mismatch, bytes.end(), [](uint8_t byte) { return byte == 0; });
+}
+
+// Inputs that are copies of one merged take list the same gaps and notes.
+void remove_repetitions(TakeReport& report) {
+  std::set<std::pair<TimePoint, std::string>> gaps;
+  std::erase_if(report.gaps, [&](const TakeGap& entry) {
+    return !gaps.emplace(entry.gap.start_time, report.format_gap(entry)).second;
+  });
+  std::set<std::string> notes;
+  std::erase_if(report.notes, [&](const std::string& note) { return !notes.insert(note).second; });
+}
 
 std::set<fs::path> list_input_files(const std::vector<fs::path>& inputs) {
   std::set<fs::path> paths;
@@ -143,7 +185,15 @@ void align_clocks(std::list<InputFile>& files) {
 class TakeMerger {
  public:
   explicit TakeMerger(const MergeOptions& options) {
-    for (const fs::path& path : list_input_files(options.inputs)) files_.emplace_back(path);
+    for (const fs::path& path : list_input_files(options.inputs)) {
+      try {
+        files_.emplace_back(path);
+      } catch (const InputError&) {
+        if (!has_blank_start(path)) throw;
+        empty_paths_.push_back(path);
+      }
+    }
+    if (files_.empty()) reject_empty_inputs();
     align_clocks(files_);
     for (InputFile& file : files_) {
       file.frames.reader.set_layout_handler([this, &cursor = file.frames](std::string_view text) {
@@ -152,9 +202,7 @@ class TakeMerger {
       for (Cursor* cursor : {&file.frames, &file.messages}) cursors_.emplace_back(cursor)->read_next_item();
     }
     check_inputs(files_, options.includes_off_air);
-    if (find_earliest_cursor() == nullptr) {
-      throw InputError("the inputs have no frame and no message; what was recorded off the air is in off-air/TAKE");
-    }
+    if (find_earliest_cursor() == nullptr) reject_empty_inputs();
   }
 
   TakeReport write_take(recording::RecordingWriter& writer) {
@@ -170,6 +218,17 @@ class TakeMerger {
   }
 
  private:
+  [[noreturn]] void reject_empty_inputs() const {
+    std::vector<std::string> names(empty_paths_.begin(), empty_paths_.end());
+    for (const InputFile& file : files_) {
+      if (file.frames.reader.get_damage_count() > 0) names.push_back(file.path);
+    }
+    if (names.empty())
+      throw InputError("the inputs have no frame and no message; what was recorded off the air is in off-air/TAKE");
+    throw InputError(fmt::format("{}: is empty, cut off or damaged, and no intact chunk has a frame or a message",
+                                 fmt::join(names, ", ")));
+  }
+
   Cursor* find_earliest_cursor() {
     Cursor* earliest = std::ranges::min(cursors_, {}, [](const Cursor* cursor) {
       return std::pair(!cursor->item, cursor->item ? cursor->item->instant_time_ns : 0);
@@ -204,19 +263,28 @@ class TakeMerger {
         parts.emplace_back(parse_part_report(file.report_text, file.path)).shift_times(file.offset);
     }
     TakeReport report = make_take_report(parts, to_time(times_.start_time_ns), to_time(times_.end_time_ns));
+    const auto add_gap = [&report](const std::string& name, TimePoint start_time, TimePoint end_time,
+                                   const char* cause) {
+      end_time = std::clamp(end_time, report.start_time, report.end_time);
+      report.gaps.push_back({name,
+                             {.kind = GapKind::kUnverified,
+                              .start_time = std::clamp(start_time, report.start_time, end_time),
+                              .end_time = end_time,
+                              .cause = cause}});
+    };
     for (const InputFile& file : files_) {
       if (!file.take_text.empty()) append_take_report(file.take_text, file.path, report);
-      std::vector<recording::LogTimeRange> ranges = file.frames.damaged_ranges;
-      if (!file.first_report && ranges.empty() && file.frames.reader.get_damage_count() > 0)
-        ranges.push_back({file.frames.previous_time_ns, UINT64_MAX});
-      for (const auto& [start_time_ns, end_time_ns] : ranges) {
-        report.gaps.push_back({file.first_report ? file.first_report->site_name : file.path.filename().string(),
-                               {.kind = GapKind::kUnverified,
-                                .start_time = to_time(start_time_ns),
-                                .end_time = std::min(to_time(end_time_ns), report.end_time),
-                                .cause = "the file is damaged or cut off"}});
+      const std::optional<PartReport>& part = file.first_report;
+      for (const auto& [start_time_ns, end_time_ns] : file.list_damaged_ranges()) {
+        const TimePoint start_time =
+            start_time_ns == 0 && part ? part->join_time + file.offset : to_time(start_time_ns);
+        add_gap(part ? part->site_name : file.path.filename().string(), start_time, to_time(end_time_ns),
+                "the file is damaged or cut off");
       }
     }
+    for (const fs::path& path : empty_paths_)
+      add_gap(path.filename(), report.start_time, report.end_time, "the file is empty or unreadable");
+    remove_repetitions(report);
     for (const auto& [name, has_upper_layers] : has_upper_layers_) {
       if (!has_upper_layers && !parts.empty())
         report.notes.push_back(fmt::format("{} has one layer, so its encoder may have followed the uplink", name));
@@ -225,6 +293,7 @@ class TakeMerger {
   }
 
   std::list<InputFile> files_;
+  std::vector<fs::path> empty_paths_;  // Of the inputs without a header and without a chunk.
   std::vector<Cursor*> cursors_;
   DuplicateFilter duplicates_;
   std::multimap<uint64_t, std::string> layouts_;  // By time: read, and not yet written.
@@ -238,15 +307,11 @@ class TakeMerger {
 
 bool merge_take(const MergeOptions& options) {
   TakeMerger merger(options);
-  recording::RecordingOutput output(options.output_file);
-  TakeReport report;
-  try {
-    report = merger.write_take(output.writer);
-    output.finish_file();
-  } catch (const std::exception&) {
-    fs::remove(options.output_file);
-    throw;
-  }
+  recording::PendingFile file(options.output_file);
+  recording::RecordingOutput output(file.get_temporary_path());
+  const TakeReport report = merger.write_take(output.writer);
+  output.finish_file();
+  file.commit_file();
   for (const std::string& note : report.notes) fmt::print("{}\n", note);
   for (const TakeGap& gap : report.gaps) fmt::print("{}\n", report.format_gap(gap));
   const char* verdict = report.is_complete() ? "complete" : "incomplete";

@@ -88,6 +88,15 @@ TEST_F(ExportAudioTest, ASelectionHasTheMusicThatWasSentBeforeIt) {
   EXPECT_EQ(read_samples(options.output_path), samples);
 }
 
+TEST_F(ExportAudioTest, AMutedTrackIsLeftOut) {
+  options.muted_tracks = {"NYC/voice"};
+  ASSERT_TRUE(export_recording(options));
+  EXPECT_EQ(describe_loudness(read_samples(options.output_path / "audio.wav")), ".....##....");
+  options.muted_tracks = {"nyc/music"};
+  EXPECT_THAT([&] { export_recording(options); },
+              testing::ThrowsMessage<InputError>(testing::HasSubstr("tracks are: lon/music, nyc/voice")));
+}
+
 TEST_F(ExportAudioTest, ADamagedFirstChunkHidesNoTrack) {
   std::string content = read_file(options.file, 1 << 24);
   content[1000] ^= 1;

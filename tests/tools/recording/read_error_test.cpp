@@ -53,6 +53,26 @@ TEST(RecordingReadErrorTest, AnUnreadablePageCostsAtMostTwoChunks) {
   }
 }
 
+TEST(RecordingReadErrorTest, AnIndexThatExceedsTheLimitOfARecordSparesTheReadOfADamagedChunk) {
+  std::string file;
+  RecordingWriter writer([&](ByteSpan bytes) { file.append(bytes.begin(), bytes.end()); });
+  // The summary section repeats each channel with its metadata.
+  const TrackDeclaration track{.format = std::string(size_t{1} << 20, 'f')};
+  for (size_t index = 0; index <= kMaxRecordSize >> 20; ++index)
+    writer.write_frame({.stream_name = fmt::format("nyc/track{}", index), .instant_time_ns = 1, .track = track});
+  writer.flush_chunk();
+  writer.write_frame({.stream_name = "nyc/track0", .instant_time_ns = 2'000'000'001, .track = track});
+  writer.flush_chunk();
+  file[file.size() - 50] ^= 1;
+  writer.finish_file();
+  std::istringstream input(std::move(file));
+  RecordingReader reader(input, "take.mcap");
+  reader.skip_chunks_outside({});
+  const RecordingSummary summary = summarize_recording(reader);
+  EXPECT_EQ(summary.integrity, FileIntegrity::kIntact);
+  EXPECT_EQ(summary.duration_seconds, 2);
+}
+
 TEST(RecordingReadErrorTest, DamageAfterTheSummaryIsReported) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "take.mcap";

@@ -193,6 +193,48 @@ TEST_F(MergeTakeTest, ADamagedChunkIsAGapAndCostsNoOther) {
   EXPECT_THAT(gap_texts, ElementsAre("nyc: unverified from 4.00 to 6.00 s (the file is damaged or cut off)"));
 }
 
+TEST_F(MergeTakeTest, TheGapOfADamagedFirstChunkStartsWithItsPart) {
+  write_part({"lon"});
+  write_part({"nyc"});
+  const fs::path path = get_directory("on-air") / "nyc-1.mcap";
+  std::string content = read_file(path, 1 << 20);
+  content[content.find("aaaa")] = content[content.find("join_us")] = 'x';
+  std::ofstream(path) << content;
+  EXPECT_FALSE(merge_parts());
+  EXPECT_THAT(gap_texts, ElementsAre("nyc: unverified from 0.00 to 1.00 s (the file is damaged or cut off)"));
+}
+
+TEST_F(MergeTakeTest, APartThatAFullDiskOrAPowerCutLeftBlankIsAGap) {
+  write_part({"nyc"});
+  for (const std::string& content : {std::string(), std::string("\x89MC"), std::string(5000, '\0')}) {
+    std::ofstream(get_directory("on-air") / "lon-1.mcap") << content;
+    EXPECT_FALSE(merge_parts());
+    EXPECT_EQ(items["nyc/0"].size(), 10);
+    EXPECT_THAT(gap_texts, ElementsAre(HasSubstr("lon: unverified from 0.00 to 10.00 s"),
+                                       HasSubstr("lon-1.mcap: unverified from 0.00 to 10.00 s (the file is empty")));
+  }
+}
+
+TEST_F(MergeTakeTest, AFileWithoutAnIntactChunkIsRefusedWithThatCause) {
+  write_part({"nyc"});
+  for (const size_t size : {100, 0}) {
+    fs::resize_file(get_directory("on-air") / "nyc-1.mcap", size);
+    EXPECT_THAT([&] { merge_parts(); },
+                ThrowsMessage<InputError>(HasSubstr("nyc-1.mcap: is empty, cut off or damaged")));
+  }
+}
+
+TEST_F(MergeTakeTest, AMergedTakeAndItsCopyYieldEachItemAndGapOnce) {
+  write_part({"nyc"});
+  merge_parts();
+  const auto expected = std::pair(items, gap_texts);
+  const fs::path copy = directory.get_path() / "copy.mcap";
+  fs::copy_file(options.output_file, copy);
+  options = {.inputs = {options.output_file, copy}, .output_file = directory.get_path() / "again.mcap"};
+  EXPECT_FALSE(merge_parts());
+  EXPECT_EQ(std::pair(items, gap_texts), expected);
+}
+
 TEST_F(MergeTakeTest, OffAirMaterialIsStoredApartAndMergedOnlyOnRequest) {
   write_part({"lon"});
   write_part({.site_name = "nyc", .off_air_seconds = {2, 5}});

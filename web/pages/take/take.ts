@@ -69,7 +69,7 @@ class TakePage {
       const sound = new TakeSound(reader, summary.audioFormats);
       const playback = new Playback(sound, summary.durationSeconds);
       playback.seek(summary.joinSeconds);
-      const panel = new TakePanel(file.name, summary, playback, sound);
+      const panel = new TakePanel(file.name, summary, playback, sound, this.#navigation);
       this.#take = { reader, summary, sound, playback, panel, requestKey: "", isRequestPending: false };
       if (summary.report?.isComplete === false) showDetails(true);
     } catch (error) {
@@ -119,10 +119,10 @@ class TakePage {
     Object.assign(take, { requestKey, isRequestPending: true });
     const picture = await take.reader
       .call("readPicture", { timeSeconds, ranking, streamCount })
-      .catch((error: unknown): TakePicture => ({
-        images: new Map(),
-        problem: `The file cannot be read here: ${getErrorMessage(error)}`,
-      }));
+      .catch((error: unknown): TakePicture => {
+        take.panel.markUnreadableSecond(Math.floor(timeSeconds + periodSeconds / 2));
+        return { images: new Map(), problem: `The file cannot be read here: ${getErrorMessage(error)}` };
+      });
     take.isRequestPending = false;
     if (take !== this.#take) return;
     this.#imageTimeSeconds = timeSeconds;

@@ -1,6 +1,6 @@
 // Reads a finished recording through its index, one second at a time. docs/recording.md has the format.
 // Times are in seconds from the first frame or message, as for `viewcast export --start-s`.
-import { McapIndexedReader, type McapTypes } from "@mcap/core";
+import { McapIndexedReader, Opcode, type McapTypes } from "@mcap/core";
 import type { SiteLayout } from "viewcast";
 import { getErrorMessage } from "../dom.js";
 
@@ -53,23 +53,65 @@ const AUDIO_FORMATS = ["opus", "music"];
 // The key-frame flags, the epoch and the sequence number.
 const ITEM_HEADER_SIZE = 17;
 const MAX_READ_SIZE = 65 << 20;
+// The library keeps the parsed index in memory, at several times its size.
+const MAX_INDEX_SIZE = 512 << 20;
+const RECORD_HEADER_SIZE = 9;
+// The footer record and the final magic number.
+const TRAILER_SIZE = 37;
 const MAX_CACHED_SEGMENT_COUNT = 6;
 const DEFAULT_PERIOD_US = 33_333;
 const MAX_JOIN_SECONDS = 3;
-const REMEDY = `"viewcast take merge FILE --output NEW.mcap" writes a copy that opens.`;
+const REMEDY = `"viewcast take merge FILE --output NEW.mcap" writes a copy of what is intact.`;
 const MAGIC = "\x89MCAP0\r\n";
 
+class IndexSizeError extends RangeError {}
+
+async function readBytes(file: File, offset: number, size: number): Promise<Uint8Array<ArrayBuffer>> {
+  return new Uint8Array(await file.slice(offset, offset + size).arrayBuffer());
+}
+
+// The library reads the whole index at once, from the data section's final record to the footer.
+async function readRecords(file: File, offset: number, size: number): Promise<Uint8Array> {
+  if (size > MAX_READ_SIZE) {
+    const isIndex =
+      offset + size === file.size - TRAILER_SIZE && (await readBytes(file, offset, 1)).includes(Opcode.DATA_END);
+    if (!isIndex) throw new RangeError(`a record of ${size} bytes exceeds the limit of ${MAX_READ_SIZE}`);
+    if (size > MAX_INDEX_SIZE) {
+      throw new IndexSizeError(
+        `Its index has ${Math.ceil(size / 2 ** 20)} MiB, and this page holds ${MAX_INDEX_SIZE >> 20} MiB. "viewcast export" has no such limit.`,
+      );
+    }
+  }
+  return readBytes(file, offset, size);
+}
+
+// The first chunk follows the header record.
+async function endsWithinFirstChunk(file: File): Promise<boolean> {
+  let offset = MAGIC.length;
+  for (let count = 0; count < 2; ++count) {
+    const header = await readBytes(file, offset, RECORD_HEADER_SIZE);
+    if (header.length < RECORD_HEADER_SIZE) return true;
+    const size = Number(new DataView(header.buffer).getBigUint64(1, true));
+    if (size > MAX_READ_SIZE) return false;
+    offset += RECORD_HEADER_SIZE + size;
+  }
+  return offset > file.size;
+}
+
 async function openReader(file: File): Promise<McapIndexedReader> {
-  const read = async (offset: bigint, size: bigint) => {
-    if (size > MAX_READ_SIZE) throw new RangeError(`a record of ${size} bytes exceeds the limit of ${MAX_READ_SIZE}`);
-    return new Uint8Array(await file.slice(Number(offset), Number(offset + size)).arrayBuffer());
-  };
-  if (String.fromCharCode(...(await read(0n, BigInt(MAGIC.length)))) !== MAGIC)
+  if (String.fromCharCode(...(await readBytes(file, 0, MAGIC.length))) !== MAGIC)
     throw new Error("It is not a recording: it does not start with the MCAP magic number.");
-  const readable = { size: () => Promise.resolve(BigInt(file.size)), read };
-  const reader = await McapIndexedReader.Initialize({ readable }).catch((error: unknown) => {
+  const readable = {
+    size: () => Promise.resolve(BigInt(file.size)),
+    read: (offset: bigint, size: bigint) => readRecords(file, Number(offset), Number(size)),
+  };
+  const reader = await McapIndexedReader.Initialize({ readable }).catch(async (error: unknown) => {
+    if (error instanceof IndexSizeError) throw error;
     console.warn(getErrorMessage(error));
-    throw new Error(`It is unfinished or damaged, and has no index. ${REMEDY}`);
+    const remedy = (await endsWithinFirstChunk(file))
+      ? "It ends within its first chunk, so nothing can be recovered. Copy it again, or merge its parts again."
+      : REMEDY;
+    throw new Error(`It is unfinished or damaged, and has no index. ${remedy}`);
   });
   if (reader.chunkIndexes.some(({ compression }) => compression !== "")) throw new Error(`It is compressed. ${REMEDY}`);
   return reader;
@@ -123,7 +165,14 @@ export class TakeFile {
 
   /** The frames and audio messages from `index` to `index + 1` seconds, in order. Rejects for a damaged chunk. */
   readSegment(index: number): Promise<TakeItem[]> {
-    const segment = this.#segments.get(index) ?? this.#loadSegment(index);
+    const segment =
+      this.#segments.get(index) ??
+      this.#loadSegment(index).catch((error: unknown) => {
+        // A DOMException concerns the access to the file, as when it has changed since it was chosen.
+        if (error instanceof DOMException) throw new Error(`${error.message} Open it again.`);
+        console.warn(getErrorMessage(error));
+        throw new Error(`it is damaged. ${REMEDY}`);
+      });
     this.#segments.delete(index);
     this.#segments.set(index, segment);
     for (const oldIndex of [...this.#segments.keys()].slice(0, -MAX_CACHED_SEGMENT_COUNT))

@@ -1,8 +1,10 @@
 // The take page's controls and its list of what the take lacks.
 import { createElement, getElement, setText } from "../dom.js";
 import { getParameter } from "../viewer/address.js";
+import type { Navigation } from "../viewer/navigation.js";
+import { formatPose } from "../viewer/pose.js";
 import type { Playback } from "./playback.js";
-import type { TakeSummary } from "./take_file.js";
+import type { TakeGap, TakeSummary } from "./take_file.js";
 import type { TakeSound } from "./take_sound.js";
 
 const MIN_LOOP_SECONDS = 0.2;
@@ -20,6 +22,14 @@ function quoteForShell(text: string): string {
   return /^\w[\w.,-]*$/.test(text) ? text : `'${text.replaceAll("'", "'\\''")}'`;
 }
 
+// `export` overwrites no file, so each set of options gets its own name.
+function formatExportCommand(fileName: string, options: string[]): string {
+  const hash = new TextEncoder().encode(options.join()).reduce((sum, byte) => (31 * sum + byte) % 0xffffd, 0);
+  const path = fileName.replace(/^-/, "./-");
+  const outputPath = `${path.replace(/\.mcap$/i, "")}-${hash.toString(16).padStart(5, "0")}.mp4`;
+  return ["viewcast export", quoteForShell(path), quoteForShell(outputPath), ...options].join(" ");
+}
+
 function describeVerdict({ report }: TakeSummary): string {
   if (!report?.takeName) return "This file is not a merged take, so its losses are unknown.";
   if (!report.isComplete) return "This take is incomplete:";
@@ -35,12 +45,16 @@ export function clearPanel(): void {
 
 export class TakePanel {
   readonly #loopMark = createElement("span", { class: "good" });
+  readonly #mutedTracks = new Set<string>();
+  /** By second. Damage shows only when its chunk is read. */
+  readonly #unreadableGaps = new Map<number, TakeGap>();
 
   constructor(
     private readonly fileName: string,
     private readonly summary: TakeSummary,
     private readonly playback: Playback,
     sound: TakeSound,
+    private readonly navigation: Navigation,
   ) {
     (getElement("transport") as HTMLFieldSetElement).disabled = false;
     positionInput.max = String(summary.durationSeconds);
@@ -57,11 +71,17 @@ export class TakePanel {
       const { positionSeconds, loop } = playback;
       this.#setLoop(loop.startSeconds + MIN_LOOP_SECONDS > positionSeconds ? 0 : loop.startSeconds, positionSeconds);
     };
+    // The command cannot be selected while the tour changes it.
+    getElement("export-command").onpointerdown = () => navigation.holdPose();
     document.body.onkeydown = (event) => this.#handleKey(event);
     getElement("tracks").replaceChildren(
       ...[...summary.audioFormats.keys()].sort().map((track) => {
         const checkbox = createElement("input", { type: "checkbox", checked: "" }) as HTMLInputElement;
-        checkbox.onchange = () => sound.setMuted(track, !checkbox.checked);
+        checkbox.onchange = () => {
+          sound.setMuted(track, !checkbox.checked);
+          if (checkbox.checked) this.#mutedTracks.delete(track);
+          else this.#mutedTracks.add(track);
+        };
         return createElement("label", {}, checkbox, track);
       }),
     );
@@ -76,16 +96,28 @@ export class TakePanel {
     getElement("loop").ariaPressed = String(isLooping);
     this.#loopMark.hidden = !isLooping;
     this.#placeMark(this.#loopMark, loop.startSeconds, loop.endSeconds);
-    const words = ["viewcast export", quoteForShell(this.fileName), "video.mp4"];
-    for (const name of ["view", "stage"]) {
-      const value = getParameter(name);
-      if (value) words.push(`--${name}=${quoteForShell(value)}`);
-    }
+    setText(getElement("export-command"), formatExportCommand(this.fileName, this.#listExportOptions()));
+  }
+
+  markUnreadableSecond(startSeconds: number): void {
+    if (this.#unreadableGaps.has(startSeconds)) return;
+    const endSeconds = startSeconds + 1;
+    const text = `this file: unreadable from ${startSeconds} to ${endSeconds} s`;
+    this.#unreadableGaps.set(startSeconds, { kind: "lost", startSeconds, endSeconds, text });
+    this.#showReport();
+  }
+
+  #listExportOptions(): string[] {
+    const { speed, isLooping, loop } = this.playback;
+    const options = [...this.#mutedTracks].sort().map((track) => `--mute=${quoteForShell(track)}`);
+    if (speed !== 1) options.push(`--speed=${speed}`);
+    const stage = this.navigation.getUnknownStageName() ? undefined : getParameter("stage");
+    options.push(stage ? `--stage=${quoteForShell(stage)}` : `--view=${formatPose(this.navigation.getPose())}`);
     if (isLooping)
-      words.push(
+      options.push(
         `--start-s ${loop.startSeconds.toFixed(2)} --duration-s ${(loop.endSeconds - loop.startSeconds).toFixed(2)}`,
       );
-    setText(getElement("export-command"), words.join(" "));
+    return options;
   }
 
   #togglePlayback(): void {
@@ -140,10 +172,14 @@ export class TakePanel {
   }
 
   #showReport(): void {
-    const { takeName = "", gaps = [], notes = [] } = this.summary.report ?? {};
+    const { takeName = "", gaps: takeGaps = [], notes = [] } = this.summary.report ?? {};
+    const gaps = [...takeGaps, ...this.#unreadableGaps.values()];
     const getClass = (kind: string) => (kind === "withheld" ? "off-air" : "bad");
     setText(getElement("take-name"), takeName || this.fileName);
-    setText(getElement("verdict"), describeVerdict(this.summary));
+    setText(
+      getElement("verdict"),
+      this.#unreadableGaps.size > 0 ? "Parts of this file cannot be read:" : describeVerdict(this.summary),
+    );
     getElement("gaps").replaceChildren(
       ...gaps.map(({ kind, text }) => createElement("li", { class: getClass(kind) }, text)),
     );
