@@ -23,6 +23,10 @@ A private command is in a second register, which is never repeated. Ending a pri
 site starts off the air, so `take start` before `air on` is an ordinary mistake, and it would have lost the rest of the rehearsal. The
 take therefore continues. Its status is a message with the private mark, so that the studio can still see and stop it.
 
+A recorder that has left the public take by a private command rejoins it only on evidence that another site is in a take. Rejoining at
+every `air on` was tried first, and resumed a take that all its studios had stopped. While every other studio is off the air there is no
+such evidence, so the recorder waits for the first of them to return.
+
 ## The stored state
 
 A stored command's age spans a restart, and depends on the wall clock. Such a command can lose by its age, but wins only by its counter.

@@ -68,11 +68,23 @@ class OffAirTest(unittest.TestCase):
         self.lon.wait_for_log("recording")
         self.set_air("off")
         self.run_command("lon", "stop")
-        self.lon.wait_for_log("finished")
+        self.lon.wait_for_log("finished.*its part ended before the take")
         self.set_air("on")
         self.lon.wait_for_log(r"(?s)finished.*recording \S+-run")
         self.wait_for_public_status(b'"phase":"recording"')
         self.assertNotIn("finish", self.nyc.read_log())
+
+    def test_a_take_that_its_only_recorder_has_stopped_off_the_air_does_not_resume(self):
+        self.nyc.stop_process()
+        self.run_command("lon", "start", "run")
+        self.lon.wait_for_log("recording")
+        self.set_air("off")
+        self.run_command("lon", "stop")
+        self.lon.wait_for_log("finished")
+        self.set_air("on")
+        for _ in range(3):
+            self.wait_for_public_status(b'"phase":"finished"')
+        self.assertNotRegex(self.lon.read_log(), r"(?s)finished.*(joining|recording) \S+-run")
 
 
 class SingleSiteTest(unittest.TestCase):

@@ -34,6 +34,7 @@ void PartSequence::follow_take(const std::optional<std::string>& take_name, Time
   if (take_name_ && take_name_ != take_name) {
     parts_.back()->stop_take(cue_time, is_private_cue);
     take_name_.reset();
+    if (is_private_cue) private_stop_time_ = cue_time;
   }
   remove_ended_parts();
   if (!take_name) has_stop_verdict_ = parts_.empty() || get_status().has_ended();
@@ -44,8 +45,14 @@ void PartSequence::follow_take(const std::optional<std::string>& take_name, Time
   }
   earlier_problems_.remove(describe_interrupted_take(*take_name));  // The new part lists what that take lacks.
   take_name_ = take_name;
+  private_stop_time_ = kNever;
+  has_missed_take_end_ = false;
   parts_.push_back(create_part_(*take_name, cue_time, file_options));
   remove_ended_parts();
+}
+
+void PartSequence::record_remote_take(const std::string& take_name, TimePoint time) {
+  if (time > private_stop_time_ && parts_.back()->get_status().take_name == take_name) has_missed_take_end_ = true;
 }
 
 // The last part stays, since it supplies the status.
@@ -63,6 +70,7 @@ void PartSequence::remove_ended_parts() {
 PartStatus PartSequence::get_status() const {
   PartStatus status = parts_.empty() ? PartStatus() : parts_.back()->get_status();
   if (!take_name_ && parts_.size() > 1 && status.has_ended()) status.phase = PartPhase::kFinishing;
+  if (has_missed_take_end_ && status.problem.empty()) status.problem = "its part ended before the take";
   status.is_problem_earlier = status.problem.empty() && !earlier_problems_.empty();
   for (const std::string& problem : earlier_problems_) status.problem += (status.problem.empty() ? "" : "; ") + problem;
   return status;

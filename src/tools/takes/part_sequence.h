@@ -27,6 +27,8 @@ class PartSequence {
   // on the client library's clock. A private cue was sent off the air.
   void follow_take(const std::optional<std::string>& take_name, TimePoint cue_time, const PartFileOptions& file_options,
                    bool is_private_cue);
+  // Another site was in that take at `time`, which is on the client library's clock.
+  void record_remote_take(const std::string& take_name, TimePoint time);
   [[nodiscard]] PartStatus get_status() const;
   // Also reads the space, which costs more. Call it for each status that is published.
   PartStatus update_status();
@@ -40,6 +42,8 @@ class PartSequence {
   std::list<std::unique_ptr<RunningPart>> parts_;
   std::list<std::string> earlier_problems_;  // Of the parts that have left parts_, the newest first.
   bool has_stop_verdict_ = false;            // No take runs, and all parts have ended.
+  TimePoint private_stop_time_ = kNever;     // Of the private cue that has ended the last part.
+  bool has_missed_take_end_ = false;         // Another site was in that take after private_stop_time_.
 };
 
 }  // namespace viewcast::takes

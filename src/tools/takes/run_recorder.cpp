@@ -39,6 +39,11 @@ std::filesystem::path create_writable_directory(const std::filesystem::path& dir
   }
 }
 
+// The result keeps the age of process_time, which to_api_time shortens by a suspension of the machine.
+TimePoint convert_to_api_time(TimePoint process_time) {
+  return TimePoint(read_api_clock()) - (read_process_clock() - process_time);
+}
+
 bool is_status_track(std::string_view track_name) {
   return track_name.substr(track_name.find('/') + 1) == kStatusTrackName;
 }
@@ -97,6 +102,10 @@ class StudioRecorder {
     } else {
       state_.merge_replica(*cue, time, time_error);
       if (is_own_track(message.track)) return;
+      if (cue->take_name) {
+        state_.record_remote_take(time);
+        shared_parts_.record_remote_take(*cue->take_name, convert_to_api_time(time));
+      }
     }
     resume_time_ = kDistantPast;
   }
@@ -121,9 +130,7 @@ class StudioRecorder {
   }
 
   void follow_take(PartSequence& parts, const TakeAssignment& take, bool is_private) {
-    // The result keeps the cue's age, which to_api_time shortens by a suspension of the machine.
-    const TimePoint api_cue_time = TimePoint(read_api_clock()) - (read_process_clock() - take.cue_time);
-    parts.follow_take(take.take_name, api_cue_time,
+    parts.follow_take(take.take_name, convert_to_api_time(take.cue_time),
                       {.is_private_take = is_private, .may_have_predecessor = take.cue_time < connection_time_},
                       /*is_private_cue=*/state_.is_overridden());
     if (take.take_name) is_last_part_private_ = is_private;
@@ -146,7 +153,7 @@ class StudioRecorder {
     }
     status_time_ = now + kRecorderStatusInterval;
     const int64_t time_us = publisher_.get_time_us();
-    const std::optional<TakeCue> shared_cue = state_.make_snapshot(read_process_clock()).shared_cue;
+    const std::optional<TakeCue> shared_cue = state_.make_replica(read_process_clock());
     const PartStatus shared_status = shared_parts_.update_status();
     const bool has_private_part = &studio_parts == &private_parts_;
     if (has_private_part || state_.is_overridden()) {

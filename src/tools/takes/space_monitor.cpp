@@ -26,9 +26,11 @@ SpaceState SpaceMonitor::read_space() {
     space = {.unix_offset = Duration(clock->offset_us), .clock_error = Duration(clock->error_us)};
   for (const viewcast_track_info& track : subscriber_.list_tracks().value_or(std::vector<viewcast_track_info>())) {
     const std::string name = track.track;
+    const std::string site_name = name.substr(0, name.find('/'));
+    if (name == site_name + '/' + kStatusTrackName) roster_.record_recorder(site_name);
     if (std::ranges::none_of(kOmittedTrackPatterns,
                              [&](const char* pattern) { return recording::matches_pattern(pattern, name); }))
-      space.site_names.emplace(name.substr(0, name.find('/')));
+      space.site_names.insert(site_name);
   }
   const std::optional<std::vector<std::string>> unreachable_names = subscriber_.list_unreachable_sites();
   for (const std::string& name : unreachable_names.value_or(std::vector<std::string>())) {

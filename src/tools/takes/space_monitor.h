@@ -10,7 +10,9 @@ namespace viewcast::takes {
 // Remembers which sites only watch, so that an outage of such a site fails no take.
 class SiteRoster {
  public:
-  // Removes from space.unreachable_site_names each site that was seen, and never with a camera or a track.
+  // A site that runs a recorder does not only watch, even if its cameras have not started yet.
+  void record_recorder(const std::string& site_name) { has_sources_[site_name] = true; }
+  // Removes from space.unreachable_site_names each site that was seen, and never with a camera, track or recorder.
   void filter_sites(std::span<const std::string> known_names, SpaceState& space);
 
  private:

@@ -173,6 +173,8 @@ TakeReport make_take_report(std::span<const PartReport> parts, TimePoint first_i
     (report.is_off_air ? part.off_air : part.on_air) = &report;
     for (const std::string& name : report.site_names) expected_sites[name] = make_site_id(name);
   }
+  // If each site has stopped off the air, the take lasts until the last of them. A part may trail its own cue.
+  if (space_stop_time == kDistantPast) space_stop_time = last_item_time - kMaxStartDelay;
   for (const auto& [name, site] : expected_sites) {
     if (!site_parts.contains(site))
       add_unverified_gap(take, name, take.start_time, take.end_time, "no part of this site is among the inputs");

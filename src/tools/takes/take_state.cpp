@@ -9,6 +9,8 @@ namespace {
 
 // What the wall clock may gain on the process clock across a restart.
 constexpr Duration kSnapshotTimeError = 1s;
+// It exceeds the interval of the statuses, and their delay.
+constexpr Duration kMaxRemoteStatusAge = 3s;
 
 }  // namespace
 
@@ -85,8 +87,15 @@ void TakeState::merge_replica(const TakeCue& cue, TimePoint capture_time, Durati
 }
 
 void TakeState::record_on_air(TimePoint now) {
-  if (shared_.get_take_name()) end_override(now);
-  if (!private_.get_take_name()) end_override(private_.get_cue_time());
+  if (!shared_.get_take_name()) {
+    if (!private_.get_take_name()) end_override(private_.get_cue_time());
+  } else if (remote_take_time_ > std::max(private_.get_cue_time(), now - kMaxRemoteStatusAge)) {
+    end_override(now);
+  }
+}
+
+std::optional<TakeCue> TakeState::make_replica(TimePoint now) const {
+  return is_overridden_ && shared_.get_take_name() ? std::nullopt : shared_.make_cue(now);
 }
 
 void TakeState::end_override(TimePoint time) {

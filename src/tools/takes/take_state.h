@@ -7,8 +7,11 @@
 // also if a partition has left it with the lower count. Of simultaneous commands, any one wins everywhere.
 //
 // A command that was given off the air never enters that value. It overrides the value at its own recorder, until a
-// later command arrives, or the site is on the air while the space records a take.
+// later command arrives, or the site is on the air while another recorder follows a take. The recorder does not repeat
+// a take that it overrides, so a take ends once all of its recorders have stopped it off the air.
 #pragma once
+
+#include <algorithm>
 
 #include "tools/takes/take_cue.h"
 
@@ -66,10 +69,13 @@ class TakeState {
   void merge_command(const CommandId& id, const std::optional<std::string>& take_name, TimePoint capture_time,
                      Duration capture_time_error, bool is_private);
   void merge_replica(const TakeCue& cue, TimePoint capture_time, Duration capture_time_error);
+  // Another site's status with that capture time has named a take.
+  void record_remote_take(TimePoint capture_time) { remote_take_time_ = std::max(remote_take_time_, capture_time); }
   // Call it regularly while the site is on the air.
   void record_on_air(TimePoint now);
 
-  // Its shared_cue is the only value that may leave the studio.
+  // For the public status. It is the only value that may leave the studio.
+  [[nodiscard]] std::optional<TakeCue> make_replica(TimePoint now) const;
   [[nodiscard]] TakeSnapshot make_snapshot(TimePoint now) const;
   // `snapshot_time` is an estimate from the wall clock.
   void restore_snapshot(const TakeSnapshot& snapshot, TimePoint snapshot_time);
@@ -87,6 +93,7 @@ class TakeState {
   CueRegister private_;
   bool is_overridden_ = false;
   TimePoint override_end_time_ = kDistantPast;
+  TimePoint remote_take_time_ = kDistantPast;
 };
 
 }  // namespace viewcast::takes

@@ -4,6 +4,7 @@
 
 #include "core/base/error.h"
 #include "platform/files/read_file.h"
+#include "platform/files/sync_file.h"
 #include "platform/files/write_file.h"
 #include "platform/log/log.h"
 
@@ -63,7 +64,11 @@ void TakeStateFile::store_state(const TakeState& state, TimePoint now, Duration 
       const std::filesystem::path temporary_path = path_.string() + ".new";
       write_text_file(temporary_path, text);
       std::filesystem::rename(temporary_path, path_);
+      sync_parent_directory(path_);
     } catch (const std::exception& error) {
+      // The outdated file could resume a take that has ended. A full disk still permits its removal.
+      std::error_code ignored_error;
+      remove(path_, ignored_error);
       if (std::exchange(logged_error_, error.what()) != error.what())
         write_log_line("warning: the take's state was not stored: {}", error.what());
     }

@@ -55,8 +55,16 @@ class SimulatedSpace {
     send_message(index, cue, site.command_id);
   }
 
-  // Every recorder follows one public command, and no other public command is certainly later.
+  // Every recorder follows one public command, and no other public command is certainly later. Or else each recorder
+  // of the last take has ended it off the air, and none records a public take.
   void expect_agreement() const {
+    if (std::ranges::any_of(sites_, [](const Site& site) {
+          return site.state.is_overridden() &&
+                 site.state.make_snapshot(kNever).shared_cue.value_or(TakeCue()).take_name;
+        })) {
+      for (const Site& site : sites_) EXPECT_EQ(site.state.get_shared_take().take_name, std::nullopt);
+      return;
+    }
     const std::optional<TakeCue> expected = sites_[0].state.make_snapshot(kNever).shared_cue;
     for (const Site& site : sites_) {
       const std::optional<TakeCue> cue = site.state.make_snapshot(kNever).shared_cue;
@@ -132,7 +140,7 @@ class SimulatedSpace {
 
   void send_status(size_t index) {
     const Site& site = sites_[index];
-    const std::optional<TakeCue> cue = site.state.make_snapshot(time_ + site.clock_offset).shared_cue;
+    const std::optional<TakeCue> cue = site.state.make_replica(time_ + site.clock_offset);
     if (!cue) return;
     EXPECT_THAT(cue->take_name.value_or(""), testing::Not(testing::HasSubstr("private")));
     EXPECT_FALSE(private_command_ids_.contains(cue->version.value().id));
@@ -171,6 +179,7 @@ class SimulatedSpace {
         site.state.merge_command(*message.command_id, cue.take_name, time, kMaxTimeError, message.is_private);
       } else {
         site.state.merge_replica(cue, time, kMaxTimeError);
+        if (cue.take_name && message.sender_index != message.receiver_index) site.state.record_remote_take(time);
       }
       return true;
     });

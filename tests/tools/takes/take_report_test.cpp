@@ -28,9 +28,9 @@ PartReport make_part(const std::string& site_name, Duration join_time = 0s, Dura
                        .first_item_time = kStartTime + first_frame_time}}};
 }
 
-std::vector<std::string> list_gaps(std::vector<PartReport> parts) {
+std::vector<std::string> list_gaps(std::vector<PartReport> parts, Duration last_item_time = 0s) {
   for (PartReport& part : parts) part = parse_part_report(format_part_report(part), "part");
-  const TakeReport report = make_take_report(parts, kStartTime, kStartTime);
+  const TakeReport report = make_take_report(parts, kStartTime, kStartTime + last_item_time);
   std::vector<std::string> texts;
   texts.reserve(report.gaps.size());
   for (const TakeGap& gap : report.gaps) texts.push_back(report.format_gap(gap));
@@ -64,6 +64,14 @@ TEST(TakeReportTest, AnEarlierStopIsAGapOnlyIfItWasSentOffTheAir) {
               ElementsAre("lon: unverified from 4.00 to 10.00 s (the take was stopped)"));
 }
 
+TEST(TakeReportTest, IfEverySiteStopsOffTheAirTheLastItemEndsTheTake) {
+  std::vector parts{make_part("lon"), make_part("nyc")};
+  parts[0].stop_time = parts[0].end_time = kStartTime + 4s;
+  for (PartReport& part : parts) part.is_stop_private = true;
+  EXPECT_THAT(list_gaps(parts, 3s), IsEmpty());
+  EXPECT_THAT(list_gaps(parts, 10s), ElementsAre("lon: unverified from 4.00 to 10.00 s (the take was stopped)"));
+}
+
 TEST(TakeReportTest, WhatARecorderLacksAfterTheStopCueIsNoGap) {
   PartReport part = make_part("lon");
   part.end_time = kStartTime + 20s;
@@ -94,6 +102,17 @@ TEST(SiteRosterTest, AnUnreachableSiteNeedsARecorderUnlessItIsKnownToOnlyWatch) 
   EXPECT_THAT(list_expected_sites({.site_names = {"lon"}, .unreachable_site_names = {"syd"}}),
               ElementsAre("lon", "syd"));
   EXPECT_THAT(list_expected_sites({.unreachable_site_names = {"lobby", "lon", "syd"}}), ElementsAre("lon", "syd"));
+}
+
+TEST(SiteRosterTest, AnUnreachableSiteThatHadARecorderIsExpected) {
+  SiteRoster roster;
+  const std::vector<std::string> known_names{"lobby", "lon"};
+  SpaceState space;
+  roster.record_recorder("lon");
+  roster.filter_sites(known_names, space);
+  space.unreachable_site_names = {"lobby", "lon"};
+  roster.filter_sites(known_names, space);
+  EXPECT_THAT(space.list_expected_sites(), ElementsAre("lon"));
 }
 
 SiteAnswer make_answer(PartPhase phase, const std::string& take_name) {

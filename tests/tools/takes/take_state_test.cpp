@@ -19,8 +19,10 @@ void send_command(TakeState& state, const TakeName& take_name, Duration time, bo
 
 void send_status(const TakeState& sender, TakeState& receiver, Duration time, Duration clock_offset = {},
                  Duration error = 1ms) {
-  if (const auto cue = sender.make_snapshot(TimePoint(time)).shared_cue)
-    receiver.merge_replica(*cue, TimePoint(time + clock_offset), error);
+  const std::optional<TakeCue> cue = sender.make_replica(TimePoint(time));
+  if (!cue) return;
+  receiver.merge_replica(*cue, TimePoint(time + clock_offset), error);
+  if (cue->take_name) receiver.record_remote_take(TimePoint(time + clock_offset));
 }
 
 TEST(TakeStateTest, ARestartedRecorderFollowsAnotherAndALateCueChangesNothing) {
@@ -67,12 +69,32 @@ TEST(TakeStateTest, ManyEarlierCommandsInAPartitionDoNotEndALaterTake) {
 TEST(TakeStateTest, APrivateStopPausesOnlyItsOwnRecorderUntilTheSiteIsOnTheAir) {
   TakeState state;
   send_command(state, "run", 10s);
+  const TakeState running = state;
   send_command(state, std::nullopt, 20s, /*is_private=*/true);
+  send_status(running, state, 29s);
   EXPECT_EQ(state.get_shared_take().take_name, std::nullopt);
   EXPECT_EQ(state.make_snapshot(TimePoint(21s)).shared_cue.value().take_name, "run");
   state.record_on_air(TimePoint(30s));
   EXPECT_EQ(state.get_shared_take().take_name, "run");
   EXPECT_EQ(state.get_shared_take().cue_time, TimePoint(10s));
+}
+
+TEST(TakeStateTest, ATakeThatEveryRecorderHasEndedOffTheAirDoesNotResume) {
+  for (const TakeName& private_name : {TakeName(), TakeName("audition")}) {
+    TakeState first;
+    send_command(first, "run", 10s);
+    TakeState second = first;
+    send_command(first, private_name, 20s, /*is_private=*/true);
+    send_status(second, first, 21s);
+    send_command(second, std::nullopt, 22s, /*is_private=*/true);
+    for (const Duration time : {30s, 31s}) {
+      for (TakeState* state : {&first, &second}) state->record_on_air(TimePoint(time));
+      send_status(first, second, time);
+      send_status(second, first, time);
+    }
+    for (const TakeState* state : {&first, &second}) EXPECT_EQ(state->get_shared_take().take_name, std::nullopt);
+    EXPECT_EQ(first.get_private_take().take_name, private_name);
+  }
 }
 
 TEST(TakeStateTest, APrivateTakeLastsUntilTheNextCommand) {
@@ -122,6 +144,15 @@ TEST_F(TakeStateFileTest, AStoredStopDoesNotEndALaterTakeIfTheWallClockWasSetBac
   send_command(running, "run", 200s);
   send_status(restart_recorder(state, -1h), running, 8s, 300s);
   EXPECT_EQ(running.get_shared_take().take_name, "run");
+}
+
+TEST_F(TakeStateFileTest, AStopThatCannotBeStoredResumesNothing) {
+  TakeState state;
+  send_command(state, "run", 40s);
+  ASSERT_EQ(restart_recorder(state, 5s).get_shared_take().take_name, "run");
+  create_directory(directory.get_path() / "state.json.new");
+  send_command(state, std::nullopt, 50s);
+  EXPECT_EQ(restart_recorder(state, 5s).get_shared_take().take_name, std::nullopt);
 }
 
 TEST_F(TakeStateFileTest, ADamagedFileResumesNothing) {
