@@ -18,4 +18,4 @@ The installers are now one script. It predicts nothing: the files `restart-pendi
 gateway whose user cannot read a new TLS key. `systemctl` does not pass an exit code on, so the installer repeats a failed request.
 
 **Costs.** A process of an earlier release gives no answer, so an installation without `--restart` between a package's upgrade
-and the restart waits 20 s and then restarts it. A gateway's new token now needs only a reload.
+and the restart waits 20 s and then [fails](bugs/bug-installer-restarts-process-of-earlier-package.md). A gateway's new token now needs only a reload.

@@ -5,5 +5,6 @@
   The installer exited with 0, and the edge accepted the ticket, although its id was still in the machine's file.
 - **Cause.** The installer merges the lists only if the bundle has one, and the edge reads the machine's list only if
   `edge.toml` names it.
-- **Fix.** Open.
-- **Test.** `tests/known_issues/cases/edge_bundle_without_list_readmits_tickets.py`, an expected failure.
+- **Fix.** If the machine has a list and a bundle with tickets names none, the installer adds `revoked_tickets` to its `edge.toml`.
+  An empty list in every bundle would not have covered the bundles of 0.5.0.
+- **Test.** `tests/regressions/access/edge_bundle_without_list_readmits_tickets.py`, and `Sdk.edge_installer` for a bundle of 0.5.0.

@@ -5,5 +5,6 @@
   After a restart, the edge refused the first shop's tickets.
 - **Cause.** Key files are named by their index. The installer replaces `ticket-key-0.pem` before `edge.toml`, whose earlier
   version names only that file.
-- **Fix.** Open.
-- **Test.** `tests/known_issues/cases/failed_edge_install_drops_ticket_key.py`, an expected failure.
+- **Fix.** `bundle` names each key file by the key's hash, so only the rename of `edge.toml` changes the keys in use. Bundles of
+  0.5.0 keep their numbered names, and with them this risk.
+- **Test.** `tests/regressions/access/failed_edge_install_drops_ticket_key.py`.

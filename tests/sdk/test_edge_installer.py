@@ -8,6 +8,7 @@ import shutil
 import signal
 import subprocess
 import tempfile
+import tomllib
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -87,6 +88,29 @@ class EdgeInstallerTest(unittest.TestCase):
         arguments = ["sh", "-c", script, "viewcast-install-edge-bundle"]
         return subprocess.run(arguments, env=environment, input=archive, capture_output=True, check=False)
 
+    def read_installed_audience(self):
+        return tomllib.loads((self.root / "etc/edge.toml").read_text())["audience"]
+
+    def test_a_bundle_of_release_0_5_0_installs_and_keeps_the_revoked_tickets_without_its_list(self):
+        stored_bundle = SOURCE_DIRECTORY / "tests/compatibility/0.5.0/bundles/edges/eu-edge-0"
+        public_bundle = self.bundle
+        self.bundle = shutil.copytree(stored_bundle, self.root / "stored")
+        for path in self.bundle.iterdir():
+            path.touch()
+            path.chmod(0o600)
+        path = self.bundle / "edge.toml"
+        path.write_text(re.sub("listen = .*", 'listen = "127.0.0.1:0"', path.read_text()))
+        self.assertEqual(self.install_bundle().stdout, b"started\n")
+        path.write_text(re.sub("revoked_tickets = .*", "", path.read_text()))
+        (self.bundle / "revoked-tickets.txt").unlink()
+        for _ in range(2):
+            self.assertEqual(self.install_bundle().stdout, b"reloaded\n")
+            self.assertEqual(self.read_installed_audience()["revoked_tickets"], "revoked-tickets.txt")
+        self.bundle = public_bundle  # An edge refuses a public show that names a list.
+        for path in self.bundle.iterdir():
+            path.touch()
+        self.assertEqual(self.install_bundle().stdout, b"started\n")
+
     def test_another_edge_needs_only_a_reload(self):
         self.write_bundles(SPACE_FILE.replace(':7500"', ':7500", "127.0.0.1:7501"'))
         self.assertEqual(self.install_bundle().stdout, b"reloaded\n")
@@ -157,7 +181,8 @@ class EdgeInstallerTest(unittest.TestCase):
         result = self.install_bundle()
         self.assertEqual(result.returncode, 2)
         self.assertIn(b"withdrawn ticket key", result.stderr)
-        self.assertEqual((self.root / "etc/ticket-key-0.pem").read_text(), (self.root / "other.pub").read_text())
+        [key_name] = self.read_installed_audience()["ticket_keys"]
+        self.assertEqual((self.root / "etc" / key_name).read_text(), (self.root / "other.pub").read_text())
         (self.root / "etc/withdrawn-ticket-keys").write_text("")
         self.assertEqual(self.install_bundle().stdout, b"reloaded\n")
 

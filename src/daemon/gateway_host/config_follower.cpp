@@ -33,8 +33,10 @@ bool ConfigFollower::poll_reload() {
       reply_.connect_to_requester();
       loading_file_ = std::async(std::launch::async, [path = path_, running_file = file_, load_files = load_files_] {
         const GatewayFile file = load_gateway_file(path);
+        // A restart is requested only after this process has read every file, because the next one must read them too.
+        std::function<void()> apply_files = load_files(file);
         check_reload(running_file, file);
-        return std::pair(file, load_files(file));
+        return std::pair(file, std::move(apply_files));
       });
     }
     if (!loading_file_.valid() || loading_file_.wait_for(0s) != std::future_status::ready) return false;

@@ -69,15 +69,15 @@ std::function<void()> reload_named_files(const GatewayFile& file, const std::fil
                                          CredentialSerial running_serial, std::optional<GatewayWebService>& web_service,
                                          Gateway& gateway) {
   const Credential credential = load_credential(file, path);
-  if (credential.get_serial() != running_serial) {
-    throw RestartRequiredError(fmt::format("the new credential in {} needs a restart", file.credential_file.string()));
-  }
   WebSettings settings = file.http ? load_web_settings(*file.http) : WebSettings{};
   // A revoked credential passes, so that it cannot block the withdrawal of a token.
   if (settings.viewer_credential) check_viewer_site(path, credential, *settings.viewer_credential);
   // RevocationWorker polls this file too, but the list must be in force when the reload is confirmed.
   const std::filesystem::path list_path = path.parent_path() / "revocations.crl";
   const std::string list = std::filesystem::exists(list_path) ? read_file(list_path, kMaxRevocationListSize) : "";
+  if (credential.get_serial() != running_serial) {
+    throw RestartRequiredError(fmt::format("the new credential in {} needs a restart", file.credential_file.string()));
+  }
   return [&web_service, &gateway, settings = std::move(settings), list = ByteVector(list.begin(), list.end())] {
     if (!list.empty()) gateway.update_revocation_list(read_process_clock(), list);
     if (web_service) web_service->replace_settings(settings);

@@ -27,6 +27,13 @@ bool is_sighup_blocked(pid_t process_id) {
   return (std::stoull(status.substr(offset + kMaskKey.size()), nullptr, 16) & (1U << (SIGHUP - 1))) != 0;
 }
 
+// True after a package's upgrade has replaced the file. False if it is unknown, as for a process that has ended.
+bool has_other_executable(pid_t process_id) {
+  std::error_code error;
+  const std::filesystem::path path = std::filesystem::read_symlink(fmt::format("/proc/{}/exe", process_id), error);
+  return !error && path != std::filesystem::read_symlink("/proc/self/exe");  // A replaced file's path has a suffix.
+}
+
 // Returns false if `predicate` is still false after `timeout`.
 bool wait_until(Duration timeout, const auto& predicate) {
   const TimePoint deadline = read_process_clock() + timeout;
@@ -79,8 +86,13 @@ ReloadResult request_process_reload(pid_t process_id) {
     return reply_size >= 0;
   });
   if (reply_size <= 0) {
-    return {ReloadStatus::kRestartRequired,
-            fmt::format("process {} did not confirm the reload within {} s", process_id, kReplyTimeout.count())};
+    const std::string reason =
+        fmt::format("process {} did not confirm the reload within {} s", process_id, kReplyTimeout.count());
+    if (!has_other_executable(process_id)) return {ReloadStatus::kRestartRequired, reason};
+    // A restart would change the release, and the other machines may not have the new one's protocol yet.
+    return {ReloadStatus::kRefused, reason +
+                                        "; it runs another executable, and release 0.5.0 and earlier reload without a "
+                                        "confirmation; see its log, or upgrade it with the installer's --restart"};
   }
   return {static_cast<ReloadStatus>(reply[0]), reply.substr(1, static_cast<size_t>(reply_size) - 1)};
 }

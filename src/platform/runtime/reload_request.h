@@ -27,8 +27,8 @@ struct ReloadResult {
 };
 
 // Sends SIGHUP to `process_id` once it has blocked that signal, which terminates a starting process. A process that
-// does not reply within 10 s requires a restart. Throws InputError if the process cannot be signalled, or has not
-// blocked the signal after a minute.
+// does not reply within 10 s requires a restart, unless it runs another executable than the caller. Throws InputError
+// if the process cannot be signalled, or has not blocked the signal after a minute.
 ReloadResult request_process_reload(pid_t process_id);
 
 // The process's side of one reload. No call blocks, and without a requester, as after a plain SIGHUP, none has an

@@ -30,9 +30,21 @@ std::string extract_first_field(std::string_view line) {
   return std::string(is_quoted ? line.substr(1, end - 1) : line.substr(0, end));
 }
 
+std::vector<std::string> split_fields(std::string_view text) {
+  constexpr std::string_view kSeparators = ",; \t\"'";
+  std::vector<std::string> fields;
+  for (size_t start = text.find_first_not_of(kSeparators); start != std::string_view::npos;) {
+    const size_t end = text.find_first_of(kSeparators, start);
+    fields.emplace_back(text.substr(start, end - start));
+    start = text.find_first_not_of(kSeparators, end);
+  }
+  return fields;
+}
+
 }  // namespace
 
-std::unordered_set<std::string> load_revoked_tickets(const std::filesystem::path& path) {
+std::unordered_set<std::string> load_revoked_tickets(const std::filesystem::path& path,
+                                                     const std::function<void(size_t)>& on_further_fields) {
   std::string text = read_file(path, kMaxRevokedTicketsFileSize);
   reject_utf16(text, path.string());
   if (text.starts_with("\xEF\xBB\xBF")) text.erase(0, 3);
@@ -52,6 +64,9 @@ std::unordered_set<std::string> load_revoked_tickets(const std::filesystem::path
                                    line_number, kMaxTicketIdLength));
     }
     ids.insert({line, id});  // Quotes and separators are also valid characters of an id.
+    const std::vector<std::string> further_fields = split_fields(rest);
+    ids.insert(further_fields.begin(), further_fields.end());
+    if (!further_fields.empty() && on_further_fields) on_further_fields(line_number);
   }
   return ids;
 }

@@ -1,6 +1,7 @@
 // Decides which spectators an edge admits, and for how long. All its functions are thread-safe.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -20,8 +21,10 @@ struct TicketRules {
   std::unordered_set<std::string> revoked_ids;
 };
 
-// The file has one ticket id on each line, which may be in quotes, or precede a comma or semicolon. Throws InputError.
-std::unordered_set<std::string> load_revoked_tickets(const std::filesystem::path& path);
+// The file has a ticket id on each line, which may be in quotes. If a comma or semicolon and further fields follow, any
+// of them may be an id, so each is returned, and `on_further_fields` gets the line's number. Throws InputError.
+std::unordered_set<std::string> load_revoked_tickets(const std::filesystem::path& path,
+                                                     const std::function<void(size_t)>& on_further_fields = {});
 
 // Must outlive its admissions.
 class TicketGate {

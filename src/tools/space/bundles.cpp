@@ -59,6 +59,18 @@ void issue_missing_credentials(const SpaceFile& space, SpaceDirectory& directory
   }
 }
 
+void check_revoked_tickets(const fs::path& path, BundleReport& report) {
+  if (path.empty()) return;
+  size_t first_line_number = 0;
+  load_revoked_tickets(path, [&](size_t line_number) {
+    if (first_line_number == 0) first_line_number = line_number;
+  });
+  if (first_line_number == 0) return;
+  report.warnings.push_back(fmt::format(
+      "{}:{}: the line has several fields, and each is revoked as a ticket id; remove the columns that hold no id",
+      path.string(), first_line_number));
+}
+
 // By site name.
 std::map<std::string, std::string> read_bundled_tokens(const SpaceFile& space, const fs::path& output_directory) {
   std::map<std::string, std::string> tokens;
@@ -157,7 +169,7 @@ class BundleBuilder {
       file.http->token_file = add_file("token", read_or_create_token(identity));
     }
     add_file("revocations.crl", revocation_list_);
-    add_file("gateway.toml", kGeneratedNotice + format_gateway_file(file));
+    add_file("gateway.toml", format_header(bundle) + format_gateway_file(file));
   }
 
   void add_edge(const EdgeSiteDescription& site, uint16_t index) {
@@ -175,14 +187,22 @@ class BundleBuilder {
       file.http->token_file =
           add_file("token", format_hash("token 0" + credential) + format_hash("token 1" + credential) + "\n");
     }
-    for (size_t key_index = 0; fs::path & path : file.audience.ticket_key_files) {
-      path = add_file(fmt::format("ticket-key-{}.pem", key_index++), load_public_ticket_key(path));
+    // A name always has the same key, so an interrupted installation changes no key of the installed edge.toml.
+    for (fs::path& path : file.audience.ticket_key_files) {
+      const std::string key = load_public_ticket_key(path);
+      path = add_file(fmt::format("ticket-key-{}.pem", format_hash(key)), key);
     }
-    if (fs::path& path = file.audience.revoked_tickets_file; !path.empty()) {
-      load_revoked_tickets(path);
+    if (fs::path& path = file.audience.revoked_tickets_file; !path.empty())
       path = add_file("revoked-tickets.txt", read_file(path, kMaxRevokedTicketsFileSize));
-    }
-    add_file("edge.toml", kGeneratedNotice + format_edge_file(file));
+    add_file("edge.toml", format_header(bundle) + format_edge_file(file));
+  }
+
+  // The comment of a bundle's last file. viewcast-install-bundle refuses an archive that lacks a file in its list.
+  [[nodiscard]] std::string format_header(const fs::path& bundle) const {
+    std::string text = std::string(kGeneratedNotice) + "# Bundled files:";
+    for (auto file = files_.lower_bound(bundle); file != files_.end() && file->first.parent_path() == bundle; ++file)
+      text += fmt::format(" {}", file->first.filename().string());
+    return text + "\n";
   }
 
   void add_client(const Identity& client, const std::vector<std::string>& server_addresses, bool needs_revocations) {
@@ -246,6 +266,7 @@ BundleReport write_bundles(const BundleOptions& options) {
   recover_tokens(bundled_tokens, history, directory);
   remove_unconfirmed_tokens(space, options.output_directory, directory, report);
   issue_missing_credentials(space, directory, report);
+  if (!space.audience.edge_sites.empty()) check_revoked_tickets(space.audience.config.revoked_tickets_file, report);
   const BundleFiles files = BundleBuilder(space, directory).build_files();
   std::ranges::move(record_machines(space, options.output_directory, directory), std::back_inserter(report.warnings));
   for (const SiteDescription& site : space.sites) {

@@ -1,7 +1,7 @@
 // Turns a space file into a bundle for each machine: a directory with all that the machine needs.
 //
 //   gateways/SITE-gateway-INDEX/   gateway.toml, gateway.pem, revocations.crl; browser.pem and token if it uses them
-//   edges/SITE-edge-INDEX/         edge.toml, edge.pem, revocations.crl; token, ticket-key-N.pem and
+//   edges/SITE-edge-INDEX/         edge.toml, edge.pem, revocations.crl; token, ticket-key-HASH.pem and
 //                                  revoked-tickets.txt if it uses them
 //   clients/SITE/ROLE-NAME/        credential.pem, and options: the command-line options that connect it;
 //                                  revocations.crl once a gateway or an edge that it may use was revoked

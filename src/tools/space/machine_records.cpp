@@ -24,7 +24,7 @@ MachineAddresses list_addresses(const SpaceFile& space) {
   return addresses;
 }
 
-// For a space directory without the record: one of release 0.5.0 or earlier, or a restored one.
+// The space directory may lack this record: it may be of release 0.5.0 or earlier, or restored from a backup.
 std::optional<std::string> find_bundled_address(const fs::path& bundle_directory, const PeerCredential& credential) {
   const Identity& member = credential.identity;
   std::vector<std::string> addresses;
@@ -63,8 +63,9 @@ std::vector<std::string> record_machines(const SpaceFile& space, const fs::path&
     if (is_revoked || site == site_addresses.end()) continue;
     const std::vector<std::string>& addresses = site->second;
     std::vector<std::string> holders = directory.list_machines(credential.serial);
-    if (const auto address = holders.empty() ? find_bundled_address(bundle_directory, credential) : std::nullopt)
-      records.emplace(credential.serial, holders.emplace_back(*address));
+    const std::optional<std::string> bundled_address = find_bundled_address(bundle_directory, credential);
+    if (bundled_address && std::ranges::count(holders, *bundled_address) == 0)
+      records.emplace(credential.serial, holders.emplace_back(*bundled_address));
     if (member.index >= addresses.size()) continue;  // The member has a warning of its own.
     records.emplace(credential.serial, addresses[member.index]);
     for (const std::string& holder : holders) {

@@ -185,7 +185,8 @@ TEST_F(TicketGateTest, RevokingATicketOrWithdrawingItsKeyEndsItsSessions) {
 
 TEST_F(TicketGateTest, AnExportedIdIsRevokedOrItsLineIsRefused) {
   const std::filesystem::path path = directory_.get_path() / "revoked.txt";
-  for (const char* line : {R"("seat-1")", "'seat-1'", "seat-1,", R"("seat-1",)", "seat-1;Ann Lee"}) {
+  for (const char* line : {R"("seat-1")", "'seat-1'", "seat-1,", R"("seat-1",)", "seat-1;Ann Lee",
+                           "ann@example.org,seat-1", "seat-0, seat-1;", "'Ann','seat-1'"}) {
     std::ofstream(path) << line << "\r\n";
     EXPECT_THAT(load_revoked_tickets(path), testing::Contains("seat-1")) << line;
   }

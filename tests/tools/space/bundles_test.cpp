@@ -105,6 +105,11 @@ TEST_F(EdgeBundlesTest, AnAudienceAddsEdgeBundlesAndChangesNoOther) {
             "--gateway eu0.test:7400 --gateway eu1.test:7401 --credential credential.pem\n");
 }
 
+TEST_F(EdgeBundlesTest, WarnsOfTheFirstRevokedTicketsLineWithSeveralFields) {
+  write_text_file(root_ / "revoked.txt", "seat-1,\n\"row-2,seat-2\"\n1003,25\n1004,25\n");
+  EXPECT_THAT(bundle_audience().warnings, testing::Contains(HasSubstr("revoked.txt:3: the line has several fields")));
+}
+
 TEST_F(EdgeBundlesTest, WarnsOfARemovedMachinesCredentialUntilItIsRevoked) {
   const auto remove_first_edge = [&] {
     return bundle_audience(R"(["eu0.test:7400", "eu1.test:7401"]

@@ -25,4 +25,4 @@ def check_listed_tickets():
     return accepted_count == 0, expected, f"{accepted_count} of 3 accepted"
 
 
-run_case(check_listed_tickets, expected_failure="deterministic")
+run_case(check_listed_tickets)

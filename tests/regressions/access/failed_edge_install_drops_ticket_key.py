@@ -28,4 +28,4 @@ def check_first_key():
     return is_accepted, "that the first shop's ticket works", f"is_accepted={is_accepted}"
 
 
-run_case(check_first_key, expected_failure="deterministic")
+run_case(check_first_key)

@@ -35,4 +35,4 @@ def check_revoked_ticket():
     return not is_accepted, "that the ticket stays revoked", f"is_accepted={is_accepted} after exit code {exit_code}"
 
 
-run_case(check_revoked_ticket, expected_failure="deterministic")
+run_case(check_revoked_ticket)

@@ -81,4 +81,4 @@ def check_installers():
     return not working_names, "that nothing withdrawn works after exit code 0", f"{working_names} working"
 
 
-run_case(check_installers, expected_failure="deterministic")
+run_case(check_installers)

@@ -56,4 +56,4 @@ def check_running_gateway():
     return is_running, "a running gateway", actual
 
 
-run_case(check_running_gateway, expected_failure="deterministic")
+run_case(check_running_gateway)
