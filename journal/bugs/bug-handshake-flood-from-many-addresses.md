@@ -1,4 +1,4 @@
-# A flood of Hellos delays new sessions (partly open)
+# A flood of Hellos delays new sessions
 
 Found by the handshake's author (a model), by reading. Hellos beyond 500 a second, or beyond the handshakes' share of
 the uplink, displaced all others.
@@ -9,9 +9,12 @@ the uplink, displaced all others.
 first. Later, the same was added for an IPv4 /16 or IPv6 /32, and for all addresses together that have never opened a
 session. So the gateway's own dials and its returning members go before any flood from other addresses.
 
-**Open.** A flood from many networks still delays a member at an address that the process has not met. Its Hello proves
-nothing, so only a cookie exchange could help, and only against forged addresses. That changes the handshake for every
-released client, and was not attempted.
+A flood from many networks still delayed a member at a new address, because a Hello proved nothing. It now has an HMAC of
+its id, keyed by the hash of the authority's certificate, which no handshake sends. A Hello without that tag, or one that
+is replayed over 50 times a second, has the lowest priority. Cookies were rejected: one for each of 5,000 Hellos a second
+fills an uplink of 2 Mbps, and they do nothing against real addresses.
 
-**Tests.** `HandshakeTest.FloodOfHellosFrom*`. The open part is the expected failure
+**Limit.** A holder of any credential, also a revoked one, can compute tags, and an eavesdropper can replay Hellos slowly.
+
+**Tests.** `HandshakeTest.FloodOfHellosFrom*`, and
 `handshake_flood_from_many_addresses`.

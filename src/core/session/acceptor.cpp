@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kPendingTimeout = 4s;
 constexpr Duration kHandshakeCost = from_seconds(1 / Acceptor::kMaxHandshakesPerSecond);
-// A source is frequent above 50 Hellos a second, after a burst of 100.
+// A source, or one replayed Hello, is frequent above 50 Hellos a second, after a burst of 100.
 constexpr Duration kSourceHelloCost = 20ms;
 constexpr Duration kSourceBurstTime = 2s;
 // A network, and all unknown sources together, are frequent above the same rate, after a burst of 1,000.
@@ -37,7 +37,12 @@ bool count_hello(TimePoint now, LeakyBucket& rate, Duration burst_time) {
 
 }  // namespace
 
-HandshakePriority Acceptor::record_hello(TimePoint now, const SocketAddress& source) {
+HandshakePriority Acceptor::record_hello(TimePoint now, const SocketAddress& source, const Signal& hello) {
+  const auto nonce = static_cast<uint64_t>(hello.handshake_id);
+  if (hello.membership_tag != context_.security.compute_membership_tag(nonce) ||
+      count_hello(now, handshake_rates_.at(nonce % handshake_rates_.size()), kSourceBurstTime)) {
+    return HandshakePriority::kFlooding;
+  }
   const auto select_bucket = [](auto& buckets, const SocketAddress& prefix) -> LeakyBucket& {
     return buckets.at(std::hash<SocketAddress>{}(prefix) % buckets.size());
   };
@@ -65,7 +70,7 @@ bool Acceptor::admit_handshake(TimePoint now, HandshakePriority priority) {
 }
 
 void Acceptor::handle_hello(TimePoint now, const SocketAddress& source, const Signal& hello) {
-  const HandshakePriority priority = record_hello(now, source);
+  const HandshakePriority priority = record_hello(now, source, hello);
   if (!context_.handshake_limiter.is_start_allowed(now, source, priority)) return;
   if (!negotiate_protocol(context_.config.protocol, hello.parameters->protocol)) {
     context_.record_mismatch(now, source, hello.parameters->protocol);

@@ -41,7 +41,7 @@ class Acceptor {
     HandshakeId existing_session_id = HandshakeId::kNone;
   };
 
-  HandshakePriority record_hello(TimePoint now, const SocketAddress& source);
+  HandshakePriority record_hello(TimePoint now, const SocketAddress& source, const Signal& hello);
   bool admit_handshake(TimePoint now, HandshakePriority priority);
   bool authenticate_initiator(TimePoint now, PendingHandshake& pending, const SocketAddress& source,
                               const Signal& finish);
@@ -55,6 +55,7 @@ class Acceptor {
   std::map<HandshakeId, PendingHandshake> pending_handshakes_;
   TimerQueue<HandshakeId> timers_;
   LeakyBucket rate_limit_;
+  std::array<LeakyBucket, 1024> handshake_rates_;  // By HandshakeId. Only Hellos with a member's tag count in any rate.
   // A source is an IPv4 address or an IPv6 /64, and a network is a /16 or a /32.
   std::array<LeakyBucket, 1024> source_rates_;   // By a hash of the source.
   std::array<LeakyBucket, 1024> network_rates_;  // Of the unknown sources, by a hash of the network.

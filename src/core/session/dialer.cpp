@@ -107,11 +107,13 @@ void Dialer::start_attempt(TimePoint now, Dial& dial) {
   });
   std::optional<ByteVector> flight = context_.run_handshake_step(*attempt.handshake, {});
   VIEWCAST_ASSERT(flight.has_value());
-  attempt.datagram = encode_signal({.type = SignalType::kHello,
-                                    .handshake_id = attempt.id,
-                                    .parameters = context_.make_parameters(*attempt.connection),
-                                    .flight = std::move(*flight),
-                                    .initiator_kind = get_initiator_kind(context_.security.get_identity())});
+  attempt.datagram =
+      encode_signal({.type = SignalType::kHello,
+                     .handshake_id = attempt.id,
+                     .parameters = context_.make_parameters(*attempt.connection),
+                     .flight = std::move(*flight),
+                     .initiator_kind = get_initiator_kind(context_.security.get_identity()),
+                     .membership_tag = context_.security.compute_membership_tag(static_cast<uint64_t>(attempt.id))});
   dials_by_handshake_.emplace(attempt.id, &dial);
   transmit_flight(now, dial);
 }

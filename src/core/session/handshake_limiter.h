@@ -13,7 +13,7 @@ namespace viewcast {
 
 // Each priority may use the whole rate, but a lower one less of the burst, so the higher ones go first.
 enum class HandshakePriority : uint8_t {
-  kFlooding,  // Its address or network sends Hellos frequently.
+  kFlooding,  // Its Hello lacks a member's tag or is replayed, or its address or network sends Hellos frequently.
   kUnknown,   // It has never authenticated, and such senders together send Hellos frequently.
   kNormal,
 };

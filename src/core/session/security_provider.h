@@ -65,6 +65,8 @@ class SecurityProvider {
   [[nodiscard]] virtual const Identity& get_identity() const = 0;
   [[nodiscard]] virtual CredentialSerial get_serial() const = 0;
   virtual std::unique_ptr<Handshake> create_handshake(HandshakeRole role) = 0;
+  // Only the holder of a credential of the space can compute it, and it costs far less than a handshake.
+  [[nodiscard]] virtual uint64_t compute_membership_tag(uint64_t nonce) const = 0;
 
   // Returns nullopt unless the space's authority signed `signed_list`. Any thread may call this at any time.
   [[nodiscard]] virtual std::optional<RevocationList> verify_revocation_list(ByteSpan signed_list) const = 0;

@@ -50,7 +50,10 @@ bool has_valid_fields(const Signal& signal) {
 ByteVector encode_signal(const Signal& signal, size_t hello_size) {
   MessageWriter writer(StructLayout::kExtensible);
   writer.write(signal);
-  if (signal.type == SignalType::kHello) writer.write(signal.initiator_kind);
+  if (signal.type == SignalType::kHello) {
+    writer.write(signal.initiator_kind);
+    writer.write(signal.membership_tag);
+  }
   ByteVector datagram = writer.take_bytes();
   datagram.insert(datagram.begin(), kSignalPrefix.begin(), kSignalPrefix.end());
   if (signal.type == SignalType::kHello) datagram.resize(std::max(datagram.size(), hello_size - kChecksumSize));
@@ -65,6 +68,8 @@ std::optional<Signal> decode_signal(ByteSpan datagram) {
   Signal signal;
   reader.read(signal);
   if (signal.type == SignalType::kHello && reader.get_remaining_size() > 0) reader.read(signal.initiator_kind);
+  if (signal.type == SignalType::kHello && reader.get_remaining_size() >= sizeof(uint64_t))
+    reader.read(signal.membership_tag);
   if (!reader.is_valid() || !has_valid_fields(signal)) return std::nullopt;
   if (signal.type == SignalType::kHello && datagram.size() < kMinHelloSize) return std::nullopt;
   return signal;

@@ -74,6 +74,8 @@ struct Signal {
   // The first byte of a kHello's padding. It is unauthenticated, and only lets an overloaded responder defer the
   // handshake.
   InitiatorKind initiator_kind = InitiatorKind::kOther;
+  // Follows it: SecurityProvider::compute_membership_tag of handshake_id. It only raises the Hello's priority.
+  uint64_t membership_tag = 0;
 
   static auto tie_fields(auto& self) {
     return std::tie(self.type, self.handshake_id, self.connection_id, self.parameters, self.flight, self.sealed_message,

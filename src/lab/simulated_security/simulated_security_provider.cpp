@@ -112,6 +112,9 @@ class SimulatedSecurityProvider final : public SecurityProvider {
   std::unique_ptr<Handshake> create_handshake(HandshakeRole role) override {
     return std::make_unique<SimulatedHandshake>(certificate_, role);
   }
+  [[nodiscard]] uint64_t compute_membership_tag(uint64_t nonce) const override {
+    return ~nonce ^ certificate_.space_id;
+  }
 
   [[nodiscard]] std::optional<RevocationList> verify_revocation_list(ByteSpan signed_list) const override {
     const auto list = decode_message<SimulatedRevocationList>(signed_list);

@@ -20,6 +20,9 @@ class PersistentSecurityProvider final : public SecurityProvider {
   [[nodiscard]] const Identity& get_identity() const override { return provider_->get_identity(); }
   [[nodiscard]] CredentialSerial get_serial() const override { return provider_->get_serial(); }
   std::unique_ptr<Handshake> create_handshake(HandshakeRole role) override { return provider_->create_handshake(role); }
+  [[nodiscard]] uint64_t compute_membership_tag(uint64_t nonce) const override {
+    return provider_->compute_membership_tag(nonce);
+  }
   [[nodiscard]] std::optional<RevocationList> verify_revocation_list(ByteSpan signed_list) const override {
     std::optional<RevocationList> list = provider_->verify_revocation_list(signed_list);
     if (list) store_.add_list(*list);

@@ -1,5 +1,10 @@
 #include "platform/security/tls_security_provider.h"
 
+#include <openssl/hmac.h>
+#include <openssl/sha.h>
+
+#include <bit>
+#include <cstring>
 #include <utility>
 
 #include "platform/security/certificate.h"
@@ -114,6 +119,8 @@ class TlsSecurityProvider final : public SecurityProvider {
         observer_(std::move(observer)) {
     // Throws at once if a policy of the machine forbids the handshake.
     TlsHandshake(*context_, HandshakeRole::kInitiator, observer_).process_flight({});
+    check_openssl(X509_digest(credential.get_key_material().authority_certificate.get(), EVP_sha256(),
+                              membership_key_.data(), nullptr) == 1);
   }
 
   [[nodiscard]] const Identity& get_identity() const override { return credential_.get_identity(); }
@@ -121,6 +128,18 @@ class TlsSecurityProvider final : public SecurityProvider {
   std::unique_ptr<Handshake> create_handshake(HandshakeRole role) override {
     const OpenSslGuard guard;
     return std::make_unique<TlsHandshake>(*context_, role, observer_);
+  }
+
+  [[nodiscard]] uint64_t compute_membership_tag(uint64_t nonce) const override {
+    const OpenSslGuard guard;
+    static_assert(std::endian::native == std::endian::little);
+    const auto message = std::bit_cast<std::array<uint8_t, sizeof(nonce)>>(nonce);
+    std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
+    check_openssl(HMAC(EVP_sha256(), membership_key_.data(), SHA256_DIGEST_LENGTH, message.data(), message.size(),
+                       digest.data(), nullptr) != nullptr);
+    uint64_t tag = 0;
+    std::memcpy(&tag, digest.data(), sizeof(tag));
+    return tag;
   }
 
   [[nodiscard]] std::optional<RevocationList> verify_revocation_list(ByteSpan signed_list) const override {
@@ -132,6 +151,8 @@ class TlsSecurityProvider final : public SecurityProvider {
   Credential credential_;
   OpenSslPointer<SSL_CTX> context_;
   CredentialObserver observer_;
+  // The hash of the authority's certificate, which every credential holds and no handshake sends.
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> membership_key_{};
 };
 
 }  // namespace

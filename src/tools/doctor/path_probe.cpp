@@ -24,11 +24,13 @@ void PathProbe::send_hello(TimePoint now, const SocketAddress& address, size_t m
   std::unique_ptr<Handshake> handshake = security_.create_handshake(HandshakeRole::kInitiator);
   MessageWriter serial;
   serial.write(own_serial_);
+  const uint64_t handshake_id = random_.draw_bits() | 1;
   const Signal hello{.type = SignalType::kHello,
-                     .handshake_id = HandshakeId{random_.draw_bits() | 1},
+                     .handshake_id = HandshakeId{handshake_id},
                      .parameters = {{InstanceId{random_.draw_bits()}, ConnectionId{1}}},
                      .flight = handshake->process_flight({}).value(),
-                     .sealed_message = serial.take_bytes()};
+                     .sealed_message = serial.take_bytes(),
+                     .membership_tag = security_.compute_membership_tag(handshake_id)};
   send_datagram(sink_, address, encode_signal(hello, mtu - address.get_header_size()));
   sent_hellos_.emplace(hello.handshake_id, SentHello{address, mtu, now, std::move(handshake)});
 }

@@ -241,6 +241,12 @@ TEST(HandshakeTest, FloodOfHellosFromManyNetworksDelaysNoReturningMember) {
   EXPECT_EQ(pair.second->events, "+-+");
 }
 
+TEST(HandshakeTest, FloodOfHellosFromManyNetworksDelaysNoMemberAtANewAddress) {
+  GatewayPair pair;
+  run_distributed_flood(pair, 0x10001, [&] { pair.second->dial_node(*pair.first); });
+  EXPECT_EQ(pair.second->events, "+");
+}
+
 TEST(HandshakeTest, BurstOfHellosIsLimitedAndLeavesSessionsAndLaterDialsWorking) {
   GatewayPair pair;
   size_t response_count = 0;

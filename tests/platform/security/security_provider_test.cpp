@@ -88,6 +88,13 @@ TEST_F(SecurityProviderTest, HandshakeProvesBothIdentitiesAndBindsTheContext) {
   }
 }
 
+TEST_F(SecurityProviderTest, MembershipTagDependsOnTheAuthorityAndTheNonce) {
+  const auto foreigner = create_tls_security_provider(Authority::create_space("space").issue_credential(kViewer));
+  EXPECT_EQ(viewer_->compute_membership_tag(1), gateway_->compute_membership_tag(1));
+  EXPECT_NE(viewer_->compute_membership_tag(2), gateway_->compute_membership_tag(1));
+  EXPECT_NE(foreigner->compute_membership_tag(1), gateway_->compute_membership_tag(1));
+}
+
 TEST_F(SecurityProviderTest, SecretsComeFromTheExporterAsTheProtocolSpecifies) {
   const Credential::KeyMaterial& member = viewer_credential_.get_key_material();
   const PlainClientRun run(*gateway_, member.certificate.get(), member.private_key.get(), nullptr);

@@ -1,7 +1,7 @@
 """A Hello is replayed from 4,096 loopback addresses in 128 networks, or in the control from one address, to a gateway
 with a 2 Mbps uplink.
 
-Expected: the gateway answers the Hellos of one more address, which it has not met.
+Expected: the gateway answers the Hellos of another member at one more address, which it has not met.
 """
 
 import contextlib
@@ -31,18 +31,22 @@ def replay_hello(hello):
         time.sleep(0.0002)
 
 
+def record_hello(ip, camera_index):
+    with open_socket(ip, 20) as recorder:
+        credential = f"bundles/clients/nyc/camera-{camera_index}/credential.pem"
+        start_process(make_camera_command(credential, [f"{ip}:7500"], 1000), f"camera-{camera_index}.log")
+        return recorder.recv(2000)
+
+
 def check_case():
-    write_bundles(format_site("nyc", [7400], "camera_count = 1", uplink_mbps=2))
+    write_bundles(format_site("nyc", [7400], "camera_count = 2", uplink_mbps=2))
     start_bundled_gateway("nyc-gateway-0")
     wait_for_precondition(lambda: "in force" in Path("nyc-gateway-0.log").read_text(), "the gateway's start")
-    with open_socket("127.0.0.2", 20) as recorder:
-        credential = "bundles/clients/nyc/camera-0/credential.pem"
-        start_process(make_camera_command(credential, ["127.0.0.2:7500"], 1000), "camera.log")
-        hello = recorder.recv(2000)
-    start_thread(replay_hello, hello)
+    hello = record_hello("127.0.0.2", 0)
+    start_thread(replay_hello, record_hello("127.0.0.4", 1))
     time.sleep(1)
     answer_count = 0
-    with open_socket("127.0.0.3", 0.2) as client:
+    with open_socket("127.0.0.3", 2) as client:
         for _ in range(10):
             client.sendto(hello, GATEWAY_ADDRESS)
             with contextlib.suppress(TimeoutError):
@@ -52,4 +56,4 @@ def check_case():
     return answer_count >= 9, "answers to at least 9 of 10 Hellos", str(answer_count)
 
 
-run_case(check_case, expected_failure="intermittent")
+run_case(check_case)
