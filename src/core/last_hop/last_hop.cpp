@@ -59,7 +59,15 @@ class LastHop::Implementation {
     return *session;
   }
 
+  // Standbys are not polled, so their timers apply kOpenTimeout: to the opening, and then to each acknowledgment.
+  static TimePoint get_standby_timeout_time(const ViewerSession& session) {
+    if (!session.is_standby || session.phase >= SessionPhase::kEnding) return kNever;
+    const bool is_opening = session.phase == SessionPhase::kOpening;
+    return (is_opening ? session.open_time : session.link.model.get_oldest_send_time()) + kOpenTimeout;
+  }
+
   void set_timer(ViewerSession& session, TimePoint time) {
+    time = std::min(time, get_standby_timeout_time(session));
     session.due_time = time;
     if (time >= session.timer_time) return;
     session.timer_time = time;
@@ -70,6 +78,10 @@ class LastHop::Implementation {
     if (session.is_standby && standby_count_ > context_.config.max_session_count &&
         now >= session.open_time + kMinStandbyDuration)
       end_session(session, SessionEndReason::kSessionLimit);
+    if (now >= get_standby_timeout_time(session)) {
+      const bool is_opening = session.phase == SessionPhase::kOpening;
+      end_session(session, is_opening ? SessionEndReason::kProtocolError : SessionEndReason::kSessionLimit);
+    }
     if (session.is_view_stale) views_.update_view(now, session);
     const bool is_batch_complete = std::exchange(session.is_batch_complete, false);
     if (session.is_ready) return;

@@ -429,6 +429,26 @@ TEST(LastHopStandby, AnEdgeEndsThoseBeyondItsLimitAndTellsTheOthersThatItDrains)
   EXPECT_EQ(kept_count, 2);
 }
 
+TEST(LastHopStandby, EndsAfter30SecondsWithoutAnOpeningOrAnAcknowledgment) {
+  ByteVector opening;
+  append_record(opening, RecordType::kVersions, kStreamVersions);
+  append_record(opening, RecordType::kAcknowledgment, encode_message(StreamAcknowledgment{}));
+  for (const ByteVector& message : {ByteVector(), opening}) {
+    LastHop last_hop(make_edge_options(8).config);
+    const PeerId session{1};
+    ASSERT_EQ(last_hop.open_session(TimePoint(), session, {}), std::nullopt);
+    last_hop.receive_message(TimePoint(), session, message);
+    TimePoint now;
+    for (; now < TimePoint(60s) && !last_hop.is_ended(session); now += 10ms) {
+      last_hop.advance(now);
+      if (last_hop.take_ready_sessions().empty()) continue;
+      while (last_hop.take_message(now, session)) continue;
+    }
+    EXPECT_GE(now, TimePoint(30s)) << message.size();
+    EXPECT_LT(now, TimePoint(33s)) << message.size();
+  }
+}
+
 TEST(LastHopSession, TellsTheViewerToMoveAndWhyItEnds) {
   Show show;
   const ShowViewer& viewer = show.add_viewer();
