@@ -67,7 +67,6 @@ viewcast_result viewcast_publisher_create_with_sizes(const viewcast_publisher_op
 void viewcast_publisher_destroy(viewcast_publisher* publisher) {
   const std::unique_ptr<viewcast_publisher> owner(publisher);
   if (!owner || !owner->socket_host) return;
-  owner->endpoint.request_leave();
   owner->socket_host->stop_thread();
 }
 

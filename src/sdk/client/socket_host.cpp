@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <set>
+
 #include "core/base/error.h"
 #include "platform/files/signal_block.h"
 #include "platform/runtime/process_clock.h"
@@ -37,6 +39,18 @@ std::unique_ptr<SecurityProvider> load_security_provider(const char* credential_
   return security;
 }
 
+struct RunningHosts {
+  std::mutex mutex;  // A library call locks it under an OpenSslGuard, so that no fork copies it locked.
+  std::set<SocketHost*> hosts;
+};
+
+// It is never destroyed, because a client may outlive the static objects.
+RunningHosts& get_running_hosts() {
+  alignas(RunningHosts) static std::array<std::byte, sizeof(RunningHosts)> storage;
+  static auto* const running_hosts = new (storage.data()) RunningHosts;
+  return *running_hosts;
+}
+
 }  // namespace
 
 SocketHost::SocketHost(const viewcast_connection_options& options)
@@ -55,7 +69,10 @@ ClientHost SocketHost::get_client_host() {
           .read_api_clock = read_api_clock};
 }
 
-void SocketHost::start_thread(Endpoint& endpoint) {
+void SocketHost::start_thread(ClientEndpoint& endpoint) {
+  const OpenSslGuard guard(std::nothrow);
+  const std::scoped_lock lock(get_running_hosts().mutex);
+  endpoint_ = &endpoint;
   const SignalBlock signal_block;
   std::promise<void> loop_end;
   loop_end_ = loop_end.get_future();
@@ -71,6 +88,7 @@ void SocketHost::start_thread(Endpoint& endpoint) {
         if (may_end.get()) return;
         while (true) std::this_thread::sleep_for(3600s);
       });
+  get_running_hosts().hosts.insert(this);
 }
 
 void SocketHost::run_turn() {
@@ -78,11 +96,28 @@ void SocketHost::run_turn() {
   socket_.run_turn();
 }
 
+void SocketHost::request_stop() {
+  endpoint_->request_leave();
+  socket_.request_stop();
+}
+
+void SocketHost::stop_all_threads() {
+  constexpr Duration kStopTimeout = 1s;
+  RunningHosts& running = get_running_hosts();
+  running.mutex.lock();  // For good, so that no other thread ends the process with an exit code of its own.
+  for (SocketHost* host : running.hosts) host->request_stop();
+  for (const SocketHost* host : running.hosts) host->loop_end_.wait_for(kStopTimeout);
+}
+
 void SocketHost::stop_thread() {
   if (!thread_.joinable()) return;
-  socket_.request_stop();
+  request_stop();
   // The end of a thread calls OpenSSL, so it needs a guard. Without one, the thread sleeps until the process ends.
   const OpenSslGuard guard(std::nothrow);
+  {
+    const std::scoped_lock lock(get_running_hosts().mutex);
+    get_running_hosts().hosts.erase(this);
+  }
   stop_signal_.set_value(guard.is_valid());
   if (guard.is_valid()) return thread_.join();
   loop_end_.wait_for(OpenSslGuard::kExitTimeout);

@@ -8,6 +8,7 @@
 #include "core/session/security_provider.h"
 #include "platform/runtime/asio_udp_host.h"
 #include "platform/runtime/udp_host.h"
+#include "sdk/client/client_endpoint.h"
 #include "sdk/client/gateway_resolver.h"
 #include "sdk/client/hosted_client.h"
 
@@ -21,9 +22,12 @@ class SocketHost {
   explicit SocketHost(const viewcast_connection_options& options);
 
   [[nodiscard]] ClientHost get_client_host();
-  void start_thread(Endpoint& endpoint);
-  // Must be called before the endpoint is destroyed.
+  void start_thread(ClientEndpoint& endpoint);
+  // Applies ClientEndpoint::request_leave first. Must be called before the endpoint is destroyed.
   void stop_thread();
+  // Thread-safe. The same for every client of the process, which must then end. Later calls of start_thread and
+  // stop_thread never return.
+  static void stop_all_threads();
   void request_advance() { socket_.request_advance(); }
   // Throws std::runtime_error if the thread has failed.
   void run_turn();
@@ -31,6 +35,8 @@ class SocketHost {
   [[nodiscard]] const char* get_thread_error() const { return thread_error_; }
 
  private:
+  void request_stop();
+
   GatewayResolver resolver_;
   std::unique_ptr<SecurityProvider> security_;
 #if defined(__linux__) && !defined(VIEWCAST_USE_ASIO)
@@ -38,6 +44,7 @@ class SocketHost {
 #else
   AsioUdpHost socket_;
 #endif
+  ClientEndpoint* endpoint_ = nullptr;
   std::atomic<const char*> thread_error_ = nullptr;
   std::future<void> loop_end_;
   std::promise<bool> stop_signal_;  // Whether the thread may end.

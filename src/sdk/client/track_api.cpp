@@ -62,7 +62,6 @@ viewcast_result viewcast_track_client_create_with_size(const viewcast_track_clie
 void viewcast_track_client_destroy(viewcast_track_client* client) {
   const std::unique_ptr<viewcast_track_client> owner(client);
   if (!owner) return;
-  owner->endpoint.request_leave();
   owner->socket_host.stop_thread();
 }
 

@@ -75,7 +75,6 @@ viewcast_result viewcast_viewer_create_with_sizes(const viewcast_viewer_options*
 void viewcast_viewer_destroy(viewcast_viewer* viewer) {
   const std::unique_ptr<viewcast_viewer> owner(viewer);
   if (!owner || !owner->socket_host) return;
-  owner->endpoint.request_leave();
   owner->socket_host->stop_thread();
 }
 

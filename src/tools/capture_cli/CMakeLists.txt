@@ -1,2 +1,2 @@
-viewcast_add_program(viewcast-capture DEPENDS viewcast_capture viewcast_command_line viewcast_marker_calibration)
+viewcast_add_program(viewcast-capture DEPENDS viewcast_capture viewcast_command_line viewcast_marker_calibration viewcast_stream_io)
 add_dependencies(viewcast-capture viewcast-freenect viewcast-openni2)

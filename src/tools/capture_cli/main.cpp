@@ -4,6 +4,7 @@
 #include "tools/capture/still_frames.h"
 #include "tools/command_line/command.h"
 #include "tools/marker_calibration/markers.h"
+#include "tools/stream_io/stop_signals.h"
 
 namespace viewcast::capture {
 namespace {
@@ -24,8 +25,10 @@ void add_commands(CLI::App& application) {
 
   CLI::App* capture = add_rig_command(application, "capture", "Publish the dancers that depth cameras see");
   capture->add_flag("--learn-room", arguments->learns_room, "Store what the cameras see of the empty room, and exit");
-  capture->callback(
-      [arguments] { (arguments->learns_room ? learn_rooms : capture_rig)(load_rig_file(arguments->file)); });
+  capture->callback([arguments] {
+    close_clients_at_stop_signals();
+    (arguments->learns_room ? learn_rooms : capture_rig)(load_rig_file(arguments->file));
+  });
 
   CLI::App* calibration = application.add_subcommand("calibration", "Calibrate cameras")->require_subcommand(1);
   calibration->add_subcommand("markers", "Write the sheets to print and lay on the floor")

@@ -100,7 +100,6 @@ RecordingSession::RecordingSession(const RecordOptions& options, SharedCaptureQu
 }
 
 RecordingSession::~RecordingSession() {
-  client_->endpoint.request_leave();
   client_->host.stop_thread();
 }
 

@@ -6,6 +6,7 @@
 
 #include "core/base/error.h"
 #include "tools/stream_io/input_reader.h"
+#include "tools/stream_io/stop_signals.h"
 #include "viewcast/viewcast.hpp"
 
 namespace viewcast {
@@ -31,6 +32,7 @@ void receive_view(const ConnectionOptions& connection, const OutputOptions& opti
 // A Publisher or a Viewer. Throws InputError for an unusable credential, address or option.
 template <typename Client, typename Options>
 Client create_client(const ConnectionOptions& connection, const Options& options) {
+  close_clients_at_stop_signals();
   try {
     return Client(connection, options);
   } catch (const Error& error) {

@@ -1,0 +1,50 @@
+#include "tools/stream_io/stop_signals.h"
+
+#include <semaphore.h>
+
+#include <atomic>
+#include <mutex>
+#include <thread>
+
+#include "platform/files/signal_block.h"
+#include "sdk/client/socket_host.h"
+
+namespace viewcast {
+namespace {
+
+sem_t signal_semaphore;
+std::atomic<int> received_signal_number = 0;
+
+void record_signal(int signal_number) {
+  received_signal_number = signal_number;
+  sem_post(&signal_semaphore);
+}
+
+// The default action ends the process, so its parent sees the signal as the cause.
+void close_clients_after_signal() {
+  while (sem_wait(&signal_semaphore) != 0) continue;
+  SocketHost::stop_all_threads();
+  const int signal_number = received_signal_number;
+  std::signal(signal_number, SIG_DFL);
+  kill(getpid(), signal_number);
+}
+
+void install_handlers() {
+  sem_init(&signal_semaphore, /*pshared=*/0, /*value=*/0);
+  const SignalBlock signal_block;
+  std::thread(close_clients_after_signal).detach();
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
+    struct sigaction action{};
+    sigaction(signal_number, nullptr, &action);
+    if (action.sa_handler == SIG_DFL) std::signal(signal_number, record_signal);
+  }
+}
+
+}  // namespace
+
+void close_clients_at_stop_signals() {
+  static std::once_flag once_flag;
+  std::call_once(once_flag, install_handlers);
+}
+
+}  // namespace viewcast
