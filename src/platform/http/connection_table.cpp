@@ -1,50 +1,65 @@
 #include "platform/http/connection_table.h"
 
-#include <algorithm>
-#include <ranges>
-#include <span>
-#include <unordered_map>
+#include <utility>
 
 namespace viewcast {
 
+ConnectionSlot::ConnectionSlot(ConnectionTable& table, uint64_t sequence_number, std::string address)
+    : client_address(std::move(address)), table_(table), sequence_number_(sequence_number) {
+  table_.slots_.emplace(sequence_number, this);
+}
+
+ConnectionSlot::~ConnectionSlot() {
+  table_.remove_slot(*this);
+}
+
+void ConnectionSlot::set_eviction_handler(std::function<void()> handler) {
+  if (!table_.slots_.contains(sequence_number_)) return;  // It is evicted already.
+  table_.set_evictable(*this, handler != nullptr);
+  eviction_handler_ = std::move(handler);
+}
+
 std::shared_ptr<ConnectionSlot> ConnectionTable::acquire_slot(std::string client_address) {
-  if (slots_.size() >= max_connection_count_) std::erase_if(slots_, [](const auto& slot) { return slot.expired(); });
-  if (slots_.size() >= max_connection_count_ && !evict_connection()) return nullptr;
-  auto slot = std::make_shared<ConnectionSlot>(ConnectionSlot{.client_address = std::move(client_address)});
-  slots_.push_back(slot);
-  return slot;
+  if (slots_.size() >= max_connection_count_) {
+    if (eviction_order_.empty()) return nullptr;
+    ConnectionSlot& slot = *eviction_order_.begin()->second;
+    remove_slot(slot);
+    std::exchange(slot.eviction_handler_, nullptr)();
+  }
+  return std::make_shared<ConnectionSlot>(*this, next_sequence_number_++, std::move(client_address));
 }
 
 void ConnectionTable::close_websockets() {
-  for (const auto& entry : slots_) {
-    if (const auto slot = entry.lock(); slot && slot->close_websocket) slot->close_websocket();
+  // Closing a connection may destroy its slot.
+  for (auto entry = slots_.begin(); entry != slots_.end();) {
+    const auto [sequence_number, slot] = *entry;
+    if (const auto close_websocket = slot->close_websocket) close_websocket();
+    entry = slots_.upper_bound(sequence_number);
   }
 }
 
-bool ConnectionTable::evict_connection() {
-  std::erase_if(selected_slots_, [](const auto& entry) { return entry.expired() || !entry.lock()->close_connection; });
-  if (selected_slots_.empty()) select_evicted_slots();
-  if (selected_slots_.empty()) return false;
-  const std::shared_ptr<ConnectionSlot> slot = selected_slots_.back().lock();
-  selected_slots_.pop_back();
-  slots_.erase(std::ranges::find_if(
-      slots_, [&](const auto& entry) { return !entry.owner_before(slot) && !slot.owner_before(entry); }));
-  slot->close_connection();
-  return true;
+void ConnectionTable::set_evictable(ConnectionSlot& slot, bool is_evictable) {
+  auto client = evictable_slots_.find(slot.client_address);
+  if (client != evictable_slots_.end()) {
+    auto rank = eviction_order_.extract(get_client_rank(client->second));
+    if (is_evictable) {
+      client->second.emplace(slot.sequence_number_, &slot);
+    } else {
+      client->second.erase(slot.sequence_number_);
+    }
+    if (client->second.empty()) return static_cast<void>(evictable_slots_.erase(client));
+    // Reusing the node keeps ~ConnectionSlot free of allocations.
+    rank.key() = get_client_rank(client->second);
+    rank.mapped() = client->second.begin()->second;
+    eviction_order_.insert(std::move(rank));
+  } else if (is_evictable) {
+    client = evictable_slots_.emplace(slot.client_address, SlotMap{{slot.sequence_number_, &slot}}).first;
+    eviction_order_.emplace(get_client_rank(client->second), &slot);
+  }
 }
 
-void ConnectionTable::select_evicted_slots() {
-  constexpr size_t kSlotsPerSelectedSlot = 32;
-  // Each has the number of connections that its address has when it is that address's oldest.
-  std::vector<std::pair<size_t, std::weak_ptr<ConnectionSlot>>> candidates;
-  std::unordered_map<std::string, size_t> connection_counts;
-  for (const auto& entry : std::views::reverse(slots_)) {
-    if (const auto slot = entry.lock(); slot->close_connection)
-      candidates.emplace_back(++connection_counts[slot->client_address], entry);
-  }
-  std::ranges::stable_sort(candidates, {}, [](const auto& candidate) { return candidate.first; });
-  const size_t selected_count = std::min(candidates.size(), 1 + (max_connection_count_ / kSlotsPerSelectedSlot));
-  for (const auto& [count, entry] : std::span(candidates).last(selected_count)) selected_slots_.push_back(entry);
+void ConnectionTable::remove_slot(ConnectionSlot& slot) {
+  if (slots_.erase(slot.sequence_number_) > 0) set_evictable(slot, false);
 }
 
 }  // namespace viewcast

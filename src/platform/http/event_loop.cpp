@@ -22,12 +22,19 @@ void EventLoop::Implementation::run_tasks() {
 }
 
 void EventLoop::Implementation::destroy_tasks() {
-  background_tasks_ = {};
+  std::exchange(background_tasks_, {}).clear();  // A connection's destructor cancels its task.
   shutdown();
 }
 
-void EventLoop::Implementation::post_background_task(BackgroundKind kind, Task task) {
-  background_tasks_.at(static_cast<size_t>(kind)).push_back({read_steady_clock(), std::move(task)});
+BackgroundTaskId EventLoop::Implementation::post_background_task(BackgroundKind kind, Task task) {
+  const BackgroundTaskId task_id(kind, ++posted_task_count_);
+  background_tasks_.emplace(task_id, BackgroundTask{read_steady_clock(), std::move(task)});
+  return task_id;
+}
+
+void EventLoop::Implementation::cancel_background_task(BackgroundTaskId task_id) {
+  if (auto entry = background_tasks_.extract(task_id))
+    boost::asio::post(*this, [task = std::move(entry.mapped().run)] {});
 }
 
 void EventLoop::Implementation::run_cycle() {
@@ -48,10 +55,7 @@ void EventLoop::Implementation::run_cycle() {
 }
 
 void EventLoop::Implementation::run_background_task() {
-  std::deque<BackgroundTask>& tasks = background_tasks_[background_tasks_[0].empty() ? 1 : 0];
-  const Task task = std::move(tasks.front().run);
-  tasks.pop_front();
-  task();
+  background_tasks_.extract(background_tasks_.begin()).mapped().run();
 }
 
 EventLoop::EventLoop() : implementation_(std::make_unique<Implementation>()) {}
@@ -75,9 +79,10 @@ Duration EventLoop::get_idle_time() const {
 
 Duration EventLoop::get_handshake_delay() const {
   Duration delay{};
-  for (const auto& tasks : implementation_->background_tasks_) {
-    if (!tasks.empty()) delay = std::max(delay, read_steady_clock() - tasks.front().post_time);
-  }
+  const auto& tasks = implementation_->background_tasks_;
+  // Visits the oldest task of each kind.
+  for (auto task = tasks.begin(); task != tasks.end(); task = tasks.upper_bound({task->first.first, UINT64_MAX}))
+    delay = std::max(delay, read_steady_clock() - task->second.post_time);
   return delay;
 }
 

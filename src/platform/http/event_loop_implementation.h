@@ -1,10 +1,9 @@
 // The Asio side of an EventLoop. Only this module includes this file.
 #pragma once
 
-#include <array>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <deque>
+#include <map>
 
 #include "platform/http/event_loop.h"
 
@@ -20,7 +19,10 @@ inline TimePoint read_steady_clock() {
 
 // A step of a connection that has begun its handshake runs before any new connection's. In a burst, each connection
 // then completes as early as it can, and its client cancels the attempts that it has started at other servers.
-enum class BackgroundKind : uint8_t { kLaterStep, kFirstStep };
+// Among the new ones, those from the listener's own machine are first, so an operator's `air off` passes the burst.
+enum class BackgroundKind : uint8_t { kLaterStep, kLocalFirstStep, kFirstStep };
+// Tasks run in the order of these. The second element counts the posted tasks.
+using BackgroundTaskId = std::pair<BackgroundKind, uint64_t>;
 
 class EventLoop::Implementation : public boost::asio::io_context {
  public:
@@ -34,8 +36,10 @@ class EventLoop::Implementation : public boost::asio::io_context {
   // After run_tasks has returned. Destroys the waiting tasks, and with them the connections.
   void destroy_tasks();
   // For work that may wait, such as a TLS handshake. Such a task runs when no other is ready, so a burst of them takes
-  // only the spare time. A connection has at most one, so the connection limit bounds the queue.
-  void post_background_task(BackgroundKind kind, Task task);
+  // only the spare time. An open connection has at most one, so the connection limit bounds the queue.
+  BackgroundTaskId post_background_task(BackgroundKind kind, Task task);
+  // Does nothing if the task has started. The task is destroyed after the caller's task has returned.
+  void cancel_background_task(BackgroundTaskId task_id);
 
  private:
   friend class EventLoop;
@@ -45,15 +49,14 @@ class EventLoop::Implementation : public boost::asio::io_context {
     Task run;
   };
 
-  [[nodiscard]] bool has_background_task() const {
-    return !background_tasks_[0].empty() || !background_tasks_[1].empty();
-  }
+  [[nodiscard]] bool has_background_task() const { return !background_tasks_.empty(); }
   void run_background_task();
   // Returns after one background task, or after one wait for events.
   void run_cycle();
 
   LoopTimer timer_{get_executor()};
-  std::array<std::deque<BackgroundTask>, 2> background_tasks_;  // By BackgroundKind.
+  std::map<BackgroundTaskId, BackgroundTask> background_tasks_;
+  uint64_t posted_task_count_ = 0;
   Duration idle_time_{};
 };
 

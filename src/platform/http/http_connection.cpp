@@ -84,7 +84,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
  public:
   HttpConnection(std::shared_ptr<ServerSocket> stream, std::shared_ptr<ConnectionSlot> slot, ServerState& server)
       : stream_(std::move(stream)), server_(server), slot_(std::move(slot)), timeout_timer_(stream_->get_executor()) {
-    slot_->close_connection = [this] { stream_->close(); };
+    allow_eviction();
   }
   // A TLS alert that waits for the kernel must not keep the socket open.
   ~HttpConnection() {
@@ -97,6 +97,10 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   }
 
  private:
+  void allow_eviction() {
+    slot_->set_eviction_handler([this] { stream_->close(); });
+  }
+
   void restart_timeout() {
     timeout_timer_.expires_after(kHttpTimeout);
     timeout_timer_.async_wait([connection = weak_from_this()](beast::error_code error) {
@@ -110,8 +114,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     http::async_read_header(
         *stream_, buffer_, *parser_, [this, self = shared_from_this()](beast::error_code error, size_t /*size*/) {
           if (!error && beast::websocket::is_upgrade(parser_->get())) {  // Admission may verify a signature.
-            return stream_->get_loop().post_background_task(BackgroundKind::kLaterStep,
-                                                            [this, self] { dispatch_request(); });
+            return stream_->post_background_task(BackgroundKind::kLaterStep, [this, self] { dispatch_request(); });
           }
           if (!error) return dispatch_request();
           if (error == http::error::header_limit) {
@@ -165,7 +168,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
       });
     });
     if (!handler) return false;
-    slot_->close_connection = nullptr;
+    slot_->set_eviction_handler(nullptr);
     const auto connection = std::make_shared<WebSocketConnection>(std::move(stream_), std::move(handler), slot_);
     slot_->close_websocket = [weak_connection = std::weak_ptr(connection)] {
       if (const auto open_connection = weak_connection.lock()) open_connection->abort_connection();
@@ -176,6 +179,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
 
   void defer_response(std::function<std::optional<HttpResponse>()> poll_response) {
     timeout_timer_.cancel();
+    // A command has passed the access policy and is applied, so its sender must get the result.
+    if (parser_->get().method() == http::verb::put) slot_->set_eviction_handler(nullptr);
     const auto timer = std::make_shared<LoopTimer>(stream_->get_executor(), kDeferredPollInterval);
     timer->async_wait([this, self = shared_from_this(), timer,
                        poll_response = std::move(poll_response)](beast::error_code /*error*/) {
@@ -189,6 +194,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
 
   void write_response(HttpResponse response) {
     if (response.poll_deferred_response) return defer_response(std::move(response.poll_deferred_response));
+    if (parser_->get().method() == http::verb::put) allow_eviction();
     response_ = {};
     response_.result(response.status_code);
     response_.keep_alive(parser_->is_done() && parser_->keep_alive());

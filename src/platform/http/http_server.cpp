@@ -21,6 +21,8 @@ using asio::ip::tcp;
 
 // Keeps the kernel's queue short, so that a slow client's backlog stays where priorities and deadlines are known.
 constexpr int kMaxUnsentSocketBytes = 16 << 10;
+// The connections that are accepted, and that their loops have not adopted yet. Further ones wait in the kernel.
+constexpr long kMaxPendingConnectionsPerLoop = 256;
 
 tcp::endpoint convert_address(const SocketAddress& address) {
   const asio::ip::address_v6 ip(address.ip);
@@ -115,8 +117,11 @@ class LoopWorker {
 
   [[nodiscard]] long get_connection_count() const { return connection_counter_.use_count() - 1; }
 
+  [[nodiscard]] bool is_backlogged() const { return pending_counter_.use_count() > kMaxPendingConnectionsPerLoop; }
+
   void adopt_connection(FileDescriptor descriptor, const tcp::endpoint& client) {
-    asio::post(loop_, [this, descriptor = std::move(descriptor), client, counter = connection_counter_]() mutable {
+    asio::post(loop_, [this, descriptor = std::move(descriptor), client, counter = connection_counter_,
+                       pending_counter = pending_counter_]() mutable {
       const auto slot = connections_.acquire_slot(client.address().to_string());
       if (!slot) return;
       slot->connection_counter = counter;
@@ -147,6 +152,7 @@ class LoopWorker {
   ConnectionTable connections_;
   std::shared_ptr<LoadedHttpConfig> config_;
   const std::shared_ptr<int> connection_counter_ = std::make_shared<int>();  // Each connection shares it.
+  const std::shared_ptr<int> pending_counter_ = std::make_shared<int>();     // Each waiting adoption shares it.
   std::thread thread_;
 };
 
@@ -174,16 +180,22 @@ class HttpServer::Implementation {
 
  private:
   void accept_connection() {
+    if (std::ranges::all_of(workers_, &LoopWorker::is_backlogged)) return accept_connection_after(1ms);
     acceptor_.async_accept(client_endpoint_, [this](beast::error_code error, tcp::socket socket) {
-      if (error) {  // Such as the limit on open files, which would fail again at once.
-        retry_timer_.expires_after(100ms);
-        return retry_timer_.async_wait([this](beast::error_code /*error*/) { accept_connection(); });
-      }
-      const tcp::endpoint client = client_endpoint_;
-      accept_connection();  // First, because the rest may throw.
-      std::ranges::min_element(workers_, {}, &LoopWorker::get_connection_count)
-          ->adopt_connection(FileDescriptor(socket.release()), client);
+      // An error, such as the limit on open files, would recur at once.
+      if (error) return accept_connection_after(100ms);
+      asio::post(context_, [this] { accept_connection(); });  // First, because the rest may throw.
+      const auto get_load = [](const LoopWorker& worker) {
+        return std::pair(worker.is_backlogged(), worker.get_connection_count());
+      };
+      std::ranges::min_element(workers_, {}, get_load)
+          ->adopt_connection(FileDescriptor(socket.release()), client_endpoint_);
     });
+  }
+
+  void accept_connection_after(Duration delay) {
+    retry_timer_.expires_after(delay);
+    retry_timer_.async_wait([this](beast::error_code /*error*/) { accept_connection(); });
   }
 
   EventLoop::Implementation context_;

@@ -107,14 +107,24 @@ void ServerSocket::start_handshake(std::function<void()> on_success) {
   receive_input([this, self = shared_from_this(), on_success = std::move(on_success)](ErrorCode error, size_t size) {
     if (error) return;
     input_ = ByteSpan(input_buffer_).first(size);
-    const auto kind = SSL_in_before(tls_.get()) == 1 ? BackgroundKind::kFirstStep : BackgroundKind::kLaterStep;
-    loop_.post_background_task(kind, [this, self, on_success] { continue_handshake(on_success); });
+    post_background_task(get_handshake_kind(), [this, self, on_success] { continue_handshake(on_success); });
   });
+}
+
+BackgroundKind ServerSocket::get_handshake_kind() const {
+  if (SSL_in_before(tls_.get()) != 1) return BackgroundKind::kLaterStep;
+  ErrorCode error;
+  const bool is_local = socket_.local_endpoint(error).address() == socket_.remote_endpoint(error).address();
+  return is_local ? BackgroundKind::kLocalFirstStep : BackgroundKind::kFirstStep;
+}
+
+void ServerSocket::post_background_task(BackgroundKind kind, EventLoop::Task task) {
+  if (socket_.is_open()) background_task_id_ = loop_.post_background_task(kind, std::move(task));
 }
 
 void ServerSocket::continue_handshake(const std::function<void()>& on_success) {
   // A client that has closed its side before the server's first answer can never complete the handshake.
-  if (!socket_.is_open() || (SSL_in_before(tls_.get()) == 1 && is_abandoned())) return;
+  if (SSL_in_before(tls_.get()) == 1 && is_abandoned()) return;
   const int status = SSL_get_error(tls_.get(), SSL_do_handshake(tls_.get()));
   ERR_clear_error();
   // The last step sends nothing. If it did, it would have used the key, so OpenSSL would have to keep that.
@@ -234,6 +244,7 @@ bool ServerSocket::is_abandoned() {
 void ServerSocket::close() {
   ErrorCode error;
   std::ignore = socket_.close(error);
+  loop_.cancel_background_task(background_task_id_);
   unsent_bytes_ = ByteVector();
   sent_signal_.cancel();
 }

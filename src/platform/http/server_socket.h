@@ -38,6 +38,8 @@ class ServerSocket : public std::enable_shared_from_this<ServerSocket> {
 
   // Runs the TLS handshake, if any, in the loop's background tasks. Does not call on_success if the handshake fails.
   void start_handshake(std::function<void()> on_success);
+  // At most one at a time. close() cancels it.
+  void post_background_task(BackgroundKind kind, EventLoop::Task task);
   // Sends `header` and `parts` after all earlier bytes. A failure closes the socket.
   void write_bytes(ByteSpan header, std::span<const ByteSpan> parts);
   [[nodiscard]] bool has_unsent_bytes() const { return !unsent_bytes_.empty(); }
@@ -52,7 +54,6 @@ class ServerSocket : public std::enable_shared_from_this<ServerSocket> {
   void close();
 
   executor_type get_executor() { return socket_.get_executor(); }
-  EventLoop::Implementation& get_loop() { return loop_; }
   TcpSocket& get_tcp_socket() { return socket_; }
 
   template <typename Handler>
@@ -115,6 +116,7 @@ class ServerSocket : public std::enable_shared_from_this<ServerSocket> {
   [[nodiscard]] bool has_buffered_input() const { return !input_.empty() || SSL_has_pending(tls_.get()) == 1; }
   // Returns 0 if OpenSSL needs more input, and nothing if the stream has ended or is invalid.
   std::optional<size_t> decrypt_input(boost::asio::mutable_buffer buffer);
+  [[nodiscard]] BackgroundKind get_handshake_kind() const;
   void continue_handshake(const std::function<void()>& on_success);
   void write_records(RecordWriter::ContentType type, ByteSpan header, std::span<const ByteSpan> parts);
   bool encrypt_with_openssl(ByteSpan header, std::span<const ByteSpan> parts);
@@ -127,6 +129,7 @@ class ServerSocket : public std::enable_shared_from_this<ServerSocket> {
 
   EventLoop::Implementation& loop_;
   TcpSocket socket_;
+  BackgroundTaskId background_task_id_;  // Of the last one.
   std::unique_ptr<SSL, OpenSslDeleter> tls_;
   std::optional<RecordWriter> record_writer_;
   std::optional<RecordWriter::Secret> traffic_secret_;  // For record_writer_. It is erased after the handshake.

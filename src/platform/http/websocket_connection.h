@@ -136,7 +136,7 @@ class WebSocketConnection : public std::enable_shared_from_this<WebSocketConnect
   // The closing handshake takes at most kHttpTimeout, and meanwhile a new connection may replace this one.
   void close_connection(CloseCode code) {
     handler_.reset();
-    connection_slot_->close_connection = connection_slot_->close_websocket;
+    connection_slot_->set_eviction_handler(connection_slot_->close_websocket);
     socket_.async_close(code,
                         [self = shared_from_this()](boost::beast::error_code /*error*/) { self->abort_connection(); });
   }

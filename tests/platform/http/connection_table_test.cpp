@@ -11,7 +11,8 @@ TEST(ConnectionTableTest, ClientWithTheMostConnectionsLosesItsOldest) {
   std::vector<size_t> closed_indices;
   for (const char* client_address : {"quiet", "busy", "busy", "busy", "busy", "new"}) {
     slots.push_back(table.acquire_slot(client_address));
-    slots.back()->close_connection = [&closed_indices, index = slots.size() - 1] { closed_indices.push_back(index); };
+    slots.back()->set_eviction_handler(
+        [&closed_indices, index = slots.size() - 1] { closed_indices.push_back(index); });
   }
   EXPECT_THAT(closed_indices, testing::ElementsAre(1, 2, 3));
 }
@@ -21,11 +22,22 @@ TEST(ConnectionTableTest, LargeTableEvictsInOrderAndSparesAConnectionThatWasUpgr
   std::vector<std::shared_ptr<ConnectionSlot>> slots;
   std::vector<size_t> closed_indices;
   for (size_t index = 0; index < 325; ++index) {
-    if (index == 321) slots[101]->close_connection = nullptr;
+    if (index == 321) slots[101]->set_eviction_handler(nullptr);
     slots.push_back(table.acquire_slot(index >= 100 && index < 104 ? "busy" : std::to_string(index)));
-    slots.back()->close_connection = [&closed_indices, index] { closed_indices.push_back(index); };
+    slots.back()->set_eviction_handler([&closed_indices, index] { closed_indices.push_back(index); });
   }
   EXPECT_THAT(closed_indices, testing::ElementsAre(100, 102, 0, 1, 2));
+}
+
+TEST(ConnectionTableTest, EachEvictionFollowsTheCurrentCounts) {
+  ConnectionTable table(320);
+  std::vector<std::shared_ptr<ConnectionSlot>> slots;
+  std::vector<size_t> closed_indices;
+  for (size_t index = 0; index < 324; ++index) {
+    slots.push_back(table.acquire_slot(index >= 320 ? "busy" : std::to_string(index)));
+    slots.back()->set_eviction_handler([&closed_indices, index] { closed_indices.push_back(index); });
+  }
+  EXPECT_THAT(closed_indices, testing::ElementsAre(0, 1, 320, 321));
 }
 
 TEST(ConnectionTableTest, TableOfIrreplaceableConnectionsIsFullUntilOneEnds) {

@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 #include <gmock/gmock.h>
+#include <poll.h>
 #include <sys/socket.h>
 #include <zlib.h>
 
@@ -93,6 +94,24 @@ struct GatherApplication final : HttpApplication {
   std::string name;
   std::shared_ptr<const StaticContent> content;
   std::vector<size_t> message_sizes;
+};
+
+struct DeferringApplication final : HttpApplication {
+  [[nodiscard]] bool is_public_path(const std::string& /*path*/) const override { return false; }
+  HttpResponse handle_request(const HttpRequest& /*request*/) override {
+    return {.poll_deferred_response = [this] {
+      is_polled = true;
+      is_polled.notify_one();
+      return is_ready ? std::optional(HttpResponse{}) : std::nullopt;
+    }};
+  }
+  std::unique_ptr<WebSocketHandler> open_websocket(const HttpRequest& /*request*/,
+                                                   WebSocketNotifier /*notify*/) override {
+    return nullptr;
+  }
+
+  std::atomic<bool> is_polled = false;
+  std::atomic<bool> is_ready = false;
 };
 
 class RawConnection {
@@ -251,6 +270,48 @@ TEST_F(HttpServerTest, ServesTlsAndRequiresTheTokenBeyondPublicPaths) {
   const auto foreign_authority = make_tls_config("foreign").tls_certificate_file;
   EXPECT_THAT([&] { fetch_http_response(server.get_origin(), {"/public"}, foreign_authority); },
               ThrowsMessage<std::runtime_error>(HasSubstr("certificate verify failed")));
+}
+
+TEST_F(HttpServerTest, ClientAcceptsAPinnedCertificateAndNoOther) {
+  const HttpServerConfig config = make_tls_config("server");
+  const HttpServer server(config, application_);
+  EXPECT_EQ(fetch_http_response(server.get_origin(), {"/public"}, {}, config.tls_certificate_file).status_code, 200);
+  const auto foreign_certificate = make_tls_config("foreign").tls_certificate_file;
+  EXPECT_THAT([&] { fetch_http_response(server.get_origin(), {"/public"}, {}, foreign_certificate); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("certificate verify failed")));
+}
+
+TEST_F(HttpServerTest, AStalledLoopLeavesFurtherConnectionsInTheKernel) {
+  const auto count_descriptors = [] { return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {}); };
+  EventLoop loop;
+  const HttpServer server(load_http_config({kLoopback}), {{loop, application_}});
+  std::promise<void> resumption;
+  loop.post_task([resumed = resumption.get_future().share()] { resumed.wait(); });
+  constexpr int kConnectionCount = 450;
+  const auto expected_count = count_descriptors() + kConnectionCount + 256;
+  std::vector<RawConnection> connections;
+  while (connections.size() < kConnectionCount) connections.emplace_back(server);
+  while (count_descriptors() < expected_count) std::this_thread::sleep_for(1ms);
+  std::this_thread::sleep_for(100ms);
+  EXPECT_EQ(count_descriptors(), expected_count);
+  resumption.set_value();
+  EXPECT_THAT(connections.back().exchange_bytes("HEAD / HTTP/1.1\r\nHost: localhost\r\n\r\n"),
+              StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(HttpServerTest, ACommandThatAwaitsItsResponseIsNotEvicted) {
+  DeferringApplication application;
+  const HttpServer server({.listen_address = kLoopback, .max_connection_count = 2}, application);
+  RawConnection command(server);
+  command.exchange_bytes("PUT / HTTP/1.1\r\nHost: localhost\r\n\r\n", "");
+  application.is_polled.wait(false);
+  RawConnection evicted_connection(server);
+  const RawConnection new_connection(server);
+  std::array<pollfd, 2> descriptors{
+      {{command.get_descriptor(), POLLIN}, {evicted_connection.get_descriptor(), POLLIN}}};
+  poll(descriptors.data(), descriptors.size(), -1);
+  application.is_ready = true;
+  EXPECT_THAT(command.exchange_bytes(""), StartsWith("HTTP/1.1 200"));
 }
 
 TEST_F(HttpServerTest, NamesAnUnusableKeyAndAnAddressInUse) {
