@@ -283,6 +283,16 @@ void describe("the dashboard of 32 sites", () => {
     await waitForText("#air-result", /was confirmed/);
   }
 
+  void test("a command's result is in view on a phone while the cameras are listed", async () => {
+    await page.setViewportSize({ width: 360, height: 400 });
+    await page.getByText("Single cameras").click();
+    const button = page.locator('button[data-key="api/air/off"]');
+    await button.evaluate((element) => element.scrollIntoView({ block: "center" }));
+    await button.click();
+    await waitForText("#air-result", /NOT confirmed/);
+    assert.ok(await isInViewport("#air-result"));
+  });
+
   async function serveOffAirStatus(): Promise<void> {
     await page.route("**/api/space", (route) => {
       const status = makeStatus(++gateway.pollCount);
@@ -406,5 +416,15 @@ void describe("the dashboard of a running space", () => {
           .catch(() => ""),
       ),
     );
+  });
+
+  // Last, because the other tests need the site on the air.
+  void test("takes the site off the air through the sibling while its own gateway is down", async () => {
+    await waitUntil("the dashboard has loaded", loadDashboard);
+    await waitForText("#source", /gateway 0 of home/);
+    await page.route("**/api/**", (route) => route.abort());
+    await waitForText("#source", /gateway 1 of home/);
+    await page.getByRole("button", { name: "Take home off the air" }).click();
+    await waitForText("#air b", /home is off the air/);
   });
 });

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "core/base/error.h"
+#include "daemon/gateway_web/air_off_socket.h"
 #include "daemon/gateway_web/publisher_socket.h"
 #include "platform/security/guest_token.h"
 
@@ -10,6 +11,7 @@ namespace viewcast {
 namespace {
 
 constexpr long kMaxDocumentSocketCount = 32;
+constexpr long kMaxAirOffSocketCount = 32;
 constexpr long kMaxPublisherSocketCount = 32;  // For each credential.
 
 bool is_document_path(const std::string& path) {
@@ -141,6 +143,11 @@ std::unique_ptr<WebSocketHandler> GatewayWebService::open_websocket(const HttpRe
   if (is_document_path(request.path) && document_socket_counter_.use_count() <= kMaxDocumentSocketCount) {
     const HttpResponse response = handle_status_request(request.path);
     if (response.status_code == 200) return std::make_unique<DocumentSocket>(response.body, document_socket_counter_);
+  }
+  if (request.path.starts_with("/api/air/off") && air_off_socket_counter_.use_count() <= kMaxAirOffSocketCount) {
+    HttpRequest command = request;
+    command.is_put = true;
+    return std::make_unique<AirOffSocket>(handle_air_request_(command), air_off_socket_counter_);
   }
   if (request.path == kPublisherSocketPath) return open_publisher_socket(request, std::move(notify));
   if (request.path != kViewerSocketPath) return nullptr;

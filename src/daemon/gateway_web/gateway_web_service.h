@@ -42,6 +42,7 @@ class GatewayWebService final : HttpApplication {
   RequestHandler handle_air_request_;
   MonitorThread monitor_;
   std::shared_ptr<int> document_socket_counter_ = std::make_shared<int>();      // Each open DocumentSocket shares it.
+  std::shared_ptr<int> air_off_socket_counter_ = std::make_shared<int>();       // Likewise for AirOffSocket.
   std::map<CredentialSerial, std::shared_ptr<int>> publisher_socket_counters_;  // Likewise for PublisherSocket.
   GatewayThread thread_;
   std::vector<std::string> site_urls_;

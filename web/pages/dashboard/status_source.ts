@@ -1,8 +1,12 @@
-// Reads documents from the gateway that served the page, or from its siblings while it does not answer.
+// Reads documents from the gateway that served the page, or from its siblings while it does not answer. An `air off`
+// takes the same way.
 import { makeAuthorizationHeaders } from "../token.js";
 
 const REQUEST_TIMEOUT_MS = 3000;
 const COMMAND_TIMEOUT_MS = 10_000;
+/** Above the 2 s for which a gateway waits for confirmations. After it, an `off` goes to the next gateway too. */
+const FAILOVER_TIMEOUT_MS = 3000;
+const SOCKET_POLL_INTERVAL_MS = 50;
 /** An `off` that reaches the gateway this soon after the click on an `on` is concurrent with it. */
 const CONCURRENCY_WINDOW_MS = 100;
 
@@ -10,6 +14,8 @@ const CONCURRENCY_WINDOW_MS = 100;
 const AIR_ENTITY_TAG_PATTERN = /^(?:W\/)?("air-.*")$/;
 
 export class TokenError extends Error {}
+
+class NoAnswerError extends Error {}
 
 /** Whether `stateLine`, such as "the site is on the air; camera 3 is off the air", shows the command at `path` in force. */
 function statesCommand(stateLine: string, path: string): boolean {
@@ -19,6 +25,20 @@ function statesCommand(stateLine: string, path: string): boolean {
   if (cameraIndex === undefined) return hasSiteSetting && cameraClauses.length === 0;
   const cameraClause = cameraClauses.find((clause) => clause.startsWith(`camera ${cameraIndex} `));
   return cameraClause ? cameraClause.endsWith(` is ${setting} the air`) : hasSiteSetting;
+}
+
+interface AirResponse {
+  response: Response;
+  entityTag: string;
+}
+
+/** Rejects unless `response` of `url` is a gateway's, and reports success. */
+async function checkAirResponse(url: string, response: Response): Promise<AirResponse> {
+  if (response.type === "opaqueredirect") throw new Error("a proxy redirected the request. Reload the page to sign in");
+  if (!response.ok) throw new Error((await response.text()).trim().split("\n")[0]);
+  const entityTag = AIR_ENTITY_TAG_PATTERN.exec(response.headers.get("ETag") ?? "")?.[1];
+  if (!entityTag) throw new Error(`the answer of ${url} is not that of a gateway`);
+  return { response, entityTag };
 }
 
 export class StatusSource {
@@ -43,12 +63,11 @@ export class StatusSource {
     throw firstError;
   }
 
-  /** Rejects unless the command is confirmed. The same-origin policy admits only the gateway that served the page. */
+  /** Rejects unless the command is confirmed. Only the gateway that served the page takes an `on`. */
   async sendCommand(path: string): Promise<void> {
-    const headers: Record<string, string> = path.startsWith("api/air/on")
-      ? { "If-Match": await this.#fetchEntityTag() }
-      : {};
-    const { response } = await this.#sendAirRequest("PUT", path, headers);
+    const { response } = path.startsWith("api/air/on")
+      ? await this.#sendAirRequest("PUT", path, { "If-Match": await this.#fetchEntityTag() })
+      : await this.#sendOffCommand(path);
     const [stateLine = ""] = (await response.text()).split("\n");
     if (!statesCommand(stateLine, path)) throw new Error(`the gateway reports "${stateLine}"`);
   }
@@ -64,28 +83,49 @@ export class StatusSource {
     return entityTag;
   }
 
+  async #sendOffCommand(path: string): Promise<AirResponse> {
+    const urls = [...new Set([this.#workingUrl, location.origin, ...this.siteUrls])];
+    let firstError: unknown;
+    for (const url of urls) {
+      const timeoutMs = url === urls.at(-1) ? COMMAND_TIMEOUT_MS : FAILOVER_TIMEOUT_MS;
+      try {
+        return await (url === location.origin
+          ? this.#sendAirRequest("PUT", path, {}, timeoutMs)
+          : this.#sendOffCommandToSibling(url, path, timeoutMs));
+      } catch (error) {
+        if (!(error instanceof NoAnswerError)) throw error;
+        firstError ??= error;
+      }
+    }
+    throw firstError;
+  }
+
+  async #sendOffCommandToSibling(url: string, path: string, timeoutMs: number): Promise<AirResponse> {
+    const text = await this.#receiveText(url, path, timeoutMs).catch(() => {
+      throw new NoAnswerError(`${url} does not answer, and the command may still act later`);
+    });
+    const { status, entity_tag, body } = JSON.parse(text) as { status: number; entity_tag: string; body: string };
+    return checkAirResponse(url, new Response(body, { status, headers: { ETag: entity_tag } }));
+  }
+
   async #sendAirRequest(
     method: string,
     path: string,
     headers: Record<string, string>,
-  ): Promise<{ response: Response; entityTag: string }> {
+    timeoutMs = COMMAND_TIMEOUT_MS,
+  ): Promise<AirResponse> {
     const response = await fetch(path, {
       method,
       headers: { ...makeAuthorizationHeaders(this.token), ...headers },
       cache: "no-store",
       redirect: "manual",
-      signal: AbortSignal.timeout(COMMAND_TIMEOUT_MS),
+      signal: AbortSignal.timeout(timeoutMs),
     }).catch(() => {
       const warning = path.startsWith("api/air/off") ? ", and the command may still act later" : "";
       const advice = this.#workingUrl === location.origin ? "" : `. Use ${this.#workingUrl}/dashboard`;
-      throw new Error(`${location.origin} does not answer${warning}${advice}`);
+      throw new NoAnswerError(`${location.origin} does not answer${warning}${advice}`);
     });
-    if (response.type === "opaqueredirect")
-      throw new Error("a proxy redirected the request. Reload the page to sign in");
-    if (!response.ok) throw new Error((await response.text()).trim().split("\n")[0]);
-    const entityTag = AIR_ENTITY_TAG_PATTERN.exec(response.headers.get("ETag") ?? "")?.[1];
-    if (!entityTag) throw new Error(`the answer of ${location.origin} is not that of a gateway`);
-    return { response, entityTag };
+    return checkAirResponse(location.origin, response);
   }
 
   async #fetchText(path: string): Promise<string> {
@@ -101,14 +141,22 @@ export class StatusSource {
     return response.text();
   }
 
-  #receiveText(url: string, path: string): Promise<string> {
+  #receiveText(url: string, path: string, timeoutMs = REQUEST_TIMEOUT_MS): Promise<string> {
     const protocols = ["viewcast", ...(this.token ? [`bearer.${this.token}`] : [])];
     const socket = new WebSocket(`${url.replace(/^http/, "ws")}/${path}`, protocols);
+    // A gateway looks for the result of a command at each message.
+    const pollTimer = setInterval(
+      () => socket.readyState === WebSocket.OPEN && socket.send(new Uint8Array(1)),
+      SOCKET_POLL_INTERVAL_MS,
+    );
     return new Promise<string>((resolve, reject) => {
       const rejectRequest = () => reject(new Error(`no response from ${url}`));
       socket.onmessage = (event: MessageEvent<Blob>) => resolve(event.data.text());
       socket.onclose = rejectRequest;
-      setTimeout(rejectRequest, REQUEST_TIMEOUT_MS);
-    }).finally(() => socket.close());
+      setTimeout(rejectRequest, timeoutMs);
+    }).finally(() => {
+      clearInterval(pollTimer);
+      socket.close();
+    });
   }
 }
