@@ -28,8 +28,22 @@ G still serves is then one that `air off` names. A withheld track no longer hide
 
 The cost: while all other gateways are down, a track or unlisted camera that starts for the first time needs an `air on` before
 guests get it. A process that has never had contact serves its sources, because a lone restart would otherwise refuse guests.
-That case, an `air on` at G, and the restart of all peers remain, as instances of the second statement. In the first two the
-replacement is known, and the command says that the previous process has not confirmed.
+That case, an `air on` at G, and a page as the publisher leave G with sources that no peer has recorded.
+
+## The replaced process itself must confirm
+
+In those cases the replacement is known, and exit code 0 with a reminder was a false confirmation. So the first option was built
+too, with evidence that ends it. A record names the replaced process by its id, and is closed when that process announces its
+stop, when another one starts at its address, or when the operator passes `--absent previous-gateway-N`.
+
+- The index alone does not do as the key: a statement would then cover the next replacement too.
+- A process that a NAT moves keeps its id, and needs no statement.
+- The site and its peers exchange the records, so they survive restarts in turn. They are not on disk: after all gateways of the
+  space have restarted, the second statement above applies.
+- A site's announcement that it leaves no longer clears its records. A gateway announces that whenever it has no sibling in reach.
+
+The cost: a crashed gateway that returns at another address needs one statement, also if only its NAT has changed the port and it
+has no sibling. An `off` at a starting gateway waits for its peers' reports, for at most 2 s.
 
 ## `air on` without a sibling
 

@@ -25,13 +25,13 @@ class AirTest(SiteTestCase):
         self.site.run_command("credential", "issue", "space", "site", "wings", "--cameras", "1")
         self.site.run_command("credential", "issue", "space", "track", "wings/voice")
 
-    def start_gateway(self, gateway_keys="", site_keys="starts_off_air = false\n", peer_address=None):
+    def start_gateway(self, gateway_keys="", site_keys="starts_off_air = false\n", peer_address=None, http_keys=""):
         peer_address = peer_address or self.site.address
         (self.site.directory / "wings.toml").write_text(
             '[gateway]\nlisten = "127.0.0.1:0"\ncredential = "space/credentials/wings/gateway-0.pem"\n'
             f'{gateway_keys}[site]\nname = "wings"\nuplink_mbps = 100\ndownlink_mbps = 100\n{site_keys}'
             f'[space]\nframes_per_second = 30\ndeadline_ms = {DEADLINE_MS}\n[time]\nsource = "none"\n'
-            f'[http]\nlisten = "127.0.0.1:0"\n[[peers]]\nname = "studio"\naddresses = ["{peer_address}"]\n'
+            f'[http]\nlisten = "127.0.0.1:0"\n{http_keys}[[peers]]\nname = "studio"\naddresses = ["{peer_address}"]\n'
         )
         gateway = self.gateway = self.site.start_process([EXECUTABLE, "gateway", "wings.toml"])
         self.url = gateway.wait_for_log(r"serves (\S+)\n")[1]
@@ -258,6 +258,84 @@ class AirTest(SiteTestCase):
         self.start_gateway()
         self.assertEqual(self.run_air("off", "--camera", "3"), (0, "the site is on the air; camera 3 is off the air\n"))
         self.assertEqual(self.run_air("on", "--camera", "3"), ON_AIR)
+
+    def test_an_off_for_a_camera_beside_the_known_ones_applies_and_exits_with_3(self):
+        credential = self.site.directory / "space/credentials/wings/camera-0.pem"
+        camera = self.enterContext(viewcast.Publisher([self.start_gateway()], credential))
+        self.assertEqual(self.run_air("off"), OFF_AIR)
+        self.assertEqual(self.run_air("on"), ON_AIR)
+        wait_until(lambda: camera.get_status().is_connected, lambda: "the camera is not connected")
+        wait_until((self.site.directory / "wings-gateway-0.cameras").exists, lambda: "the camera is not stored")
+        for _ in range(2):
+            exit_code, output = self.run_air("off", "--camera", "1")
+            self.assertEqual(exit_code, 3)
+            self.assertIn("knows only camera 0", output)
+        expected = (0, "the site is on the air; camera 1 is off the air\n")
+        self.assertEqual(self.run_air("show"), expected)
+        self.assertEqual(self.run_air("off", "--camera", "1", "--absent", "camera-1"), expected)
+
+    def wait_for_peer(self):
+        def has_link():
+            return '"delay_ms"' in run_program(EXECUTABLE, "status", "--json", "--site-only", self.url).stdout
+
+        wait_until(has_link, lambda: "the gateway has no session with its peer")
+
+    def test_an_off_needs_a_replaced_process_until_the_operator_states_that_it_is_stopped(self):
+        self.start_gateway()
+        self.wait_for_peer()
+        self.gateway.process.send_signal(signal.SIGSTOP)
+        time.sleep(2)  # The peer orders the two processes by their uptimes.
+        self.start_gateway()
+        wait_until(lambda: self.run_air("off")[0] == 3, lambda: str(self.run_air("off")))
+        self.assertIn("NOT confirmed by previous-gateway-0. ", self.run_air("off")[1])
+        self.assertEqual(self.run_air("off", "--absent", "all"), OFF_AIR)
+        self.assertEqual(self.run_air("off", "--absent", "previous-gateway-1")[0], 3)
+        self.assertEqual(self.run_air("off", "--absent", "previous-gateway-0"), OFF_AIR)
+        self.assertEqual(self.run_air("off"), OFF_AIR)
+
+    def test_a_source_that_a_signal_has_ended_need_not_confirm(self):
+        address = self.start_gateway(site_keys="")
+        self.wait_for_peer()
+        live_options = ["--input", "-", "--live", "--max-capture-delay-ms", "100"]
+        for command, name, signal_number, expected_code in [
+            (["camera"], "camera-0", signal.SIGINT, 0),
+            (["camera"], "camera-0", signal.SIGHUP, 0),
+            (["audio", "send"], "track-voice", signal.SIGTERM, 0),
+            (["camera"], "camera-0", signal.SIGKILL, 3),
+        ]:
+            connection = ["--gateway", address, "--credential", f"space/credentials/wings/{name}.pem"]
+            arguments = ["env", "--default-signal", EXECUTABLE, *command, *connection, *live_options]
+            source = self.site.start_process(arguments, stdin=subprocess.PIPE).process
+            self.addCleanup(source.stdin.close)
+
+            def is_awaited(source=source, name=name):
+                time.sleep(0.5)
+                source.send_signal(signal.SIGSTOP)
+                os.waitpid(source.pid, os.WUNTRACED)
+                output = self.run_air("off")[1]
+                source.send_signal(signal.SIGCONT)
+                return f"NOT confirmed by {name}. " in output and self.run_air("off") == OFF_AIR
+
+            wait_until(is_awaited, lambda: "the source has not connected")
+            source.send_signal(signal_number)
+            self.assertEqual(source.wait(), -signal_number)
+            self.assertEqual(self.run_air("off")[0], expected_code, (command, signal_number))
+
+    def test_with_tls_the_commands_take_the_listener_and_its_token_from_the_gateways_file(self):
+        options = "req -x509 -newkey ed25519 -nodes -subj /CN=wings.example -keyout tls.key -out tls.crt"
+        run_program("openssl", *options.split(), cwd=self.site.directory)
+        (self.site.directory / "token").touch(0o600)
+        (self.site.directory / "token").write_text(32 * "t")
+        self.start_gateway(http_keys='tls_certificate = "tls.crt"\ntls_key = "tls.key"\ntoken_file = "token"\n')
+        authority = self.url.removeprefix("https://")
+        file = self.site.directory / "local.toml"
+        text = file.with_name("wings.toml").read_text()
+        file.write_text(text.replace('[http]\nlisten = "127.0.0.1:0"', f'[http]\nlisten = "{authority}"'))
+        for setting, expected in [("off", OFF_AIR), ("show", OFF_AIR), ("on", ON_AIR)]:
+            self.assertEqual(run_program(EXECUTABLE, "air", setting, "--gateway-file", file).stdout, expected[1])
+        self.assertIn("wings", run_program(EXECUTABLE, "status", "--gateway-file", file).stdout)
+        self.url = authority
+        self.assertRegex(self.run_air("off")[1], "https:// URL, --token-file, and --ca-file")
 
     def test_a_command_fails_if_it_cannot_be_stored(self):
         self.start_gateway('state_directory = "wings.toml/state"\n')

@@ -422,7 +422,7 @@ void describe("the dashboard of a running space", () => {
   void test("takes the site off the air through the sibling while its own gateway is down", async () => {
     await waitUntil("the dashboard has loaded", loadDashboard);
     await waitForText("#source", /gateway 0 of home/);
-    await page.route("**/api/**", (route) => route.abort());
+    await page.route(`${url}/api/**`, (route) => route.abort());
     await waitForText("#source", /gateway 1 of home/);
     await page.getByRole("button", { name: "Take home off the air" }).click();
     await waitForText("#air b", /home is off the air/);

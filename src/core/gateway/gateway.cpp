@@ -471,6 +471,10 @@ AirSwitch& Gateway::get_air_switch() {
   return implementation_->parts_.air_switch;
 }
 
+void Gateway::mark_previous_processes_stopped(uint16_t gateway_index) {
+  implementation_->parts_.start_barrier.mark_previous_processes_stopped(gateway_index);
+}
+
 DataTrackService& Gateway::get_data_tracks() {
   return implementation_->parts_.data_tracks;
 }

@@ -86,6 +86,8 @@ class Gateway final : public Endpoint {
 
   // Call advance after changing it.
   [[nodiscard]] AirSwitch& get_air_switch();
+  // An operator's statement, after which `air off` no longer needs those processes. Call advance afterwards.
+  void mark_previous_processes_stopped(uint16_t gateway_index);
   [[nodiscard]] DataTrackService& get_data_tracks();
   [[nodiscard]] Membership& get_membership();
   // Of the connected cameras.

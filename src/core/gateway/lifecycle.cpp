@@ -18,7 +18,7 @@ void Lifecycle::advance(TimePoint now) {
   }
   parts_.air_switch.advance(now, context_.is_open_to_clients ? ProcessPhase::kRunning : ProcessPhase::kStarting,
                             parts_.start_barrier.get_contact_status());
-  parts_.start_barrier.advance(now);
+  parts_.start_barrier.advance(now, parts_.failover.is_stopping());
   if (context_.is_open_to_clients && parts_.start_barrier.has_successor()) close_to_clients(now);
   const GatewayRole role = parts_.failover.advance_election(now);
   context_.is_draining = parts_.failover.has_handed_over();

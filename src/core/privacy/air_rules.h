@@ -2,6 +2,7 @@
 // counts as confirmed.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -32,24 +33,26 @@ struct AirConfirmation {
   size_t silent_source_count = 0;   // Those that have not acknowledged, but need not: the gateways hide them.
   // Other sites have sessions with this gateway, and none has one with a gateway of unconfirmed_gateways.
   bool are_unconfirmed_gateways_offline = false;
+  std::set<uint16_t> replaced_indexes;  // As in ContactStatus. Such a process may have sources that no other knows.
 };
 
 enum class AirOutcome : uint8_t {
   kNotStored,
   kGatewaysMissing,
-  kNoSource,  // With may_have_duplicate.
-  kSourcesMissing,
+  kNoSource,        // With may_have_duplicate.
+  kSourcesMissing,  // Or a replaced process, which counts as one.
   kConfirmed,
 };
 
-// An `off` needs every gateway and every source. An `on` needs every gateway that can send to another site, or else
-// every source, because each passes it to the others.
+// An `off` needs every gateway, also a replaced one, and every source. An `on` needs every gateway that can send to
+// another site, or else every source, because each passes it to the others.
 inline AirOutcome judge_confirmation(const AirConfirmation& confirmation, bool is_off_air) {
   if (!confirmation.is_stored) return AirOutcome::kNotStored;
   const bool lacks_gateway = !confirmation.unconfirmed_gateways.empty();
   if (!is_off_air && (!lacks_gateway || confirmation.are_unconfirmed_gateways_offline)) return AirOutcome::kConfirmed;
   if (lacks_gateway && (is_off_air || confirmation.confirmed_source_count == 0)) return AirOutcome::kGatewaysMissing;
-  if (!confirmation.unconfirmed_sources.empty()) return AirOutcome::kSourcesMissing;
+  if (!confirmation.unconfirmed_sources.empty() || (is_off_air && !confirmation.replaced_indexes.empty()))
+    return AirOutcome::kSourcesMissing;
   const bool lacks_source = confirmation.may_have_duplicate && confirmation.confirmed_source_count == 0;
   return lacks_source ? AirOutcome::kNoSource : AirOutcome::kConfirmed;
 }

@@ -163,7 +163,8 @@ AirConfirmation AirSwitch::get_confirmation(const AirReceipt& receipt) const {
   AirConfirmation result{.is_stored = stored_ledger_.includes_ledger(receipt.history.ledger),
                          .unconfirmed_gateways = list_unconfirmed_gateways(receipt),
                          .may_have_duplicate = contact_->replaced_indexes.contains(context_.config.gateway_index) ||
-                                               (contact_->is_alone && contact_->knows_other_site)};
+                                               (contact_->is_alone && contact_->knows_other_site),
+                         .replaced_indexes = contact_->replaced_indexes};
   const std::set<uint16_t>& connected_indexes = contact_->remotely_connected_indexes;
   result.are_unconfirmed_gateways_offline =
       !connected_indexes.empty() && std::ranges::none_of(result.unconfirmed_gateways, [&](uint16_t index) {
@@ -184,6 +185,15 @@ AirConfirmation AirSwitch::get_confirmation(const AirReceipt& receipt) const {
     }
   }
   return result;
+}
+
+std::set<uint16_t> AirSwitch::list_known_cameras() const {
+  std::set<uint16_t> indexes(context_.expected_camera_indexes.begin(), context_.expected_camera_indexes.end());
+  for (const CameraLayout& camera : context_.config.layout.cameras) indexes.insert(camera.camera_index);
+  for (const Source& source : std::views::values(sources_)) {
+    if (source.camera_index) indexes.insert(*source.camera_index);
+  }
+  return indexes;
 }
 
 bool AirSwitch::needs_acknowledgement(SourceState state, bool is_off_air) const {

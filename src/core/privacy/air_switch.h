@@ -61,6 +61,8 @@ class AirSwitch {
   void mark_stored(TimePoint now, AirLedger ledger);
   bool restore_ledger(TimePoint now, const AirLedger& ledger);
 
+  [[nodiscard]] uint64_t get_process_id() const { return issuer_id_; }
+  [[nodiscard]] ProcessPhase get_phase() const { return phase_; }
   [[nodiscard]] const AirReplica& get_replica() const { return replica_; }
   [[nodiscard]] const AirState& get_state() const { return replica_.get_state(); }
   // The sources that stay inside although they may be on the air, until the next contact or an `on` at this gateway.
@@ -72,6 +74,8 @@ class AirSwitch {
   [[nodiscard]] const ContactStatus& get_contact_status() const { return *contact_; }
   [[nodiscard]] bool has_report(PeerId peer) const { return reports_.at(peer).has_value(); }
   [[nodiscard]] AirConfirmation get_confirmation(const AirReceipt& receipt) const;
+  // The indexes of the cameras that the file lists, or that have connected to this process or an earlier one.
+  [[nodiscard]] std::set<uint16_t> list_known_cameras() const;
 
  private:
   enum class SourceState : uint8_t {

@@ -16,8 +16,7 @@ void StartBarrier::remove_peer(PeerId peer) {
 
 void StartBarrier::send_report(TimePoint now, PeerId peer) {
   StartReport report = sent_report_;
-  if (ContactReport contact = contact_.make_report(peer); contact != ContactReport{})
-    report.contact = std::move(contact);
+  report.contact = contact_.make_report(peer);
   context_.send_state(now, peer, Topic::kStartReport, report);
 }
 
@@ -25,11 +24,11 @@ void StartBarrier::receive_report(TimePoint now, PeerId peer, ByteSpan bytes) {
   const auto answer = context_.parse_message<StartReport>(bytes);
   if (!answer) return;
   answers_[peer] = *answer;
-  contact_.record_report(now, peer, answer->contact.value_or(ContactReport{}));
+  contact_.record_report(now, peer, answer->contact);
 }
 
-void StartBarrier::advance(TimePoint now) {
-  contact_.advance(now, air_switch_.get_announced_sources(), air_switch_.has_taken_on_command());
+void StartBarrier::advance(TimePoint now, bool is_stopping) {
+  contact_.advance(now, air_switch_.get_announced_sources(), air_switch_.has_taken_on_command(), is_stopping);
   start_time_ = std::min(start_time_, now);
   report_.revocation_version = security_.get_revocation_version();
   report_.site_count = directory_.get_entries().size();

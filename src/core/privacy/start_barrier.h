@@ -29,8 +29,8 @@ struct StartReport {
   bool has_every_site_answered = false;  // All of them have answered, and the sender started only seconds ago.
   bool awaits_revocations = true;
   uint64_t revocation_version = 0;
-  uint64_t site_count = 0;               // In the sender's directory.
-  std::optional<ContactReport> contact;  // Absent if it is empty, as it usually is.
+  uint64_t site_count = 0;  // In the sender's directory.
+  ContactReport contact;
 
   bool operator==(const StartReport&) const = default;
   static auto tie_fields(auto& self) {
@@ -56,12 +56,15 @@ class StartBarrier {
         security_(security),
         directory_(directory),
         air_switch_(air_switch),
-        contact_(context, directory) {}
+        contact_(context, directory, air_switch.get_process_id()) {}
 
   void add_gateway(TimePoint now, PeerId peer);
   void remove_peer(PeerId peer);
   void receive_report(TimePoint now, PeerId peer, ByteSpan bytes);
-  void advance(TimePoint now);
+  void advance(TimePoint now, bool is_stopping);
+  void mark_previous_processes_stopped(uint16_t gateway_index) {
+    contact_.mark_previous_processes_stopped(gateway_index);
+  }
 
   // Meanwhile no client and no other site is sent a frame or a track's message.
   [[nodiscard]] bool awaits_revocations() const { return report_.awaits_revocations || has_successor_; }

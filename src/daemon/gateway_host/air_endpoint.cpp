@@ -29,10 +29,33 @@ std::string describe_missing_gateways(const AirConfirmation& confirmation, bool 
 }
 
 std::string describe_missing_sources(const AirConfirmation& confirmation, bool is_off_air) {
-  return fmt::format("{}{}. {}", kMissingSourcesPrefix, fmt::join(confirmation.unconfirmed_sources, ", "),
-                     is_off_air ? "Every gateway that this one knows is off the air. Check that those sources are "
-                                  "stopped, because they have not learned of the command"
-                                : "A gateway is unreachable, so those sources may still be off the air");
+  std::vector<std::string> names = confirmation.unconfirmed_sources;
+  std::string advice = "A gateway is unreachable, so those sources may still be off the air";
+  if (is_off_air) {
+    for (const uint16_t index : confirmation.replaced_indexes)
+      names.push_back(fmt::format("{}{}", kPreviousGatewayPrefix, index));
+    advice =
+        confirmation.replaced_indexes.empty()
+            ? "Every gateway that this one knows is off the air. Check that those sources are stopped, because they "
+              "have not learned of the command"
+            : fmt::format(
+                  "Gateway {} has changed its address, and its previous process may still send. Stop that process, "
+                  "and state that once with `viewcast air off --absent {}`",
+                  fmt::join(confirmation.replaced_indexes, ", "),
+                  fmt::join(std::span(names).last(confirmation.replaced_indexes.size()), ","));
+  }
+  return fmt::format("{}{}. {}", kMissingSourcesPrefix, fmt::join(names, ", "), advice);
+}
+
+// Returns the indexes of "stopped=0,2", or nothing for any other query.
+std::optional<std::vector<uint16_t>> parse_stopped_query(const std::string& query) {
+  static const std::regex kQueryPattern("stopped=[0-9]{1,3}(,[0-9]{1,3}){0,31}");
+  static const std::regex kIndexPattern("[0-9]+");
+  if (!std::regex_match(query, kQueryPattern)) return std::nullopt;
+  std::vector<uint16_t> indexes;
+  for (std::sregex_iterator match(query.begin(), query.end(), kIndexPattern); match != std::sregex_iterator(); ++match)
+    indexes.push_back(static_cast<uint16_t>(std::stoi(match->str())));
+  return indexes;
 }
 
 // It is the same at every gateway that has the same commands.
@@ -69,14 +92,16 @@ HttpResponse AirEndpoint::handle_request(const HttpRequest& request) {
   }
   static const std::regex kCommandPattern("/api/air/(on|off)(?:/([0-9]{1,5}))?");
   std::smatch match;
-  if (!request.is_put || request.query || !std::regex_match(request.path, match, kCommandPattern) ||
-      (match[2].matched && std::stoi(match[2]) > UINT16_MAX)) {
+  const auto stopped_indexes = request.query ? parse_stopped_query(*request.query) : std::vector<uint16_t>();
+  if (!request.is_put || !stopped_indexes || !std::regex_match(request.path, match, kCommandPattern) ||
+      (request.query && match[1] == "on") || (match[2].matched && std::stoi(match[2]) > UINT16_MAX)) {
     return make_text_response(
-        400, "expected GET /api/air, PUT /api/air/on[/CAMERA] or PUT /api/air/off[/CAMERA], without a query");
+        400, "expected GET /api/air, PUT /api/air/on[/CAMERA] or PUT /api/air/off[/CAMERA][?stopped=GATEWAY,...]");
   }
   Command command{.is_off_air = match[1] == "off",
                   .arrival_time = read_process_clock() - request.queue_delay,
-                  .if_match = request.if_match};
+                  .if_match = request.if_match,
+                  .stopped_indexes = *stopped_indexes};
   if (match[2].matched) command.camera_index = static_cast<uint16_t>(std::stoi(match[2]));
   if (!command.is_off_air && request.is_abandoned) {
     return make_text_response(408, "not applied: the client closed its side of the connection before the response");
@@ -89,6 +114,7 @@ HttpResponse AirEndpoint::start_command(TimePoint now, Command command) {
       command.camera_index &&
       std::ranges::count(gateway_.get_status(now).cameras, *command.camera_index, &CameraStatus::camera_index) == 0;
   if (std::optional<HttpResponse> rejection = check_command(command)) return std::move(*rejection);
+  for (const uint16_t index : command.stopped_indexes) gateway_.mark_previous_processes_stopped(index);
   const AirReceipt receipt = gateway_.get_air_switch().apply_command(now, command.is_off_air, command.camera_index);
   const auto poll_result = [this, command, receipt, timeout_time = now + kAirConfirmationTimeout](TimePoint time) {
     return poll_command(command, receipt, time >= timeout_time);
@@ -124,7 +150,9 @@ std::optional<HttpResponse> AirEndpoint::poll_command(const Command& command, co
   }
   const AirConfirmation confirmation = air_switch.get_confirmation(receipt);
   const AirOutcome outcome = judge_confirmation(confirmation, command.is_off_air);
-  if (!has_timed_out && (outcome != AirOutcome::kConfirmed || confirmation.pending_source_count > 0))
+  // A starting gateway's peers may yet report a replaced process.
+  const bool awaits_peers = command.is_off_air && air_switch.get_phase() == ProcessPhase::kStarting;
+  if (!has_timed_out && (outcome != AirOutcome::kConfirmed || confirmation.pending_source_count > 0 || awaits_peers))
     return std::nullopt;
   if (gateway_.has_successor()) {
     return make_text_response(503,
@@ -139,21 +167,21 @@ std::optional<HttpResponse> AirEndpoint::poll_command(const Command& command, co
       return make_text_response(503, describe_missing_gateways(confirmation, command.is_off_air));
     case AirOutcome::kNoSource:
       return describe_partial_confirmation(
-          "applied, but NOT confirmed: no camera or track is connected to this gateway, which has replaced another or "
+          "applied, but NOT confirmed: no camera or track is connected to this gateway, which "
           "reaches no other site. If a second process with its index runs, give the command to that one too");
     case AirOutcome::kSourcesMissing:
       return describe_partial_confirmation(describe_missing_sources(confirmation, command.is_off_air));
     case AirOutcome::kConfirmed:
       break;
   }
-  HttpResponse response = describe_state();
-  if (const auto& indexes = air_switch.get_contact_status().replaced_indexes; command.is_off_air && !indexes.empty()) {
-    response.body += fmt::format(
-        "Confirmed by the current gateways and every source that they know. Gateway {} has changed its address, and "
-        "its previous process has not confirmed: make sure that it is stopped\n",
-        fmt::join(indexes, ", "));
+  // A camera that has never connected is hidden too, but the operator has more likely mistaken the index.
+  if (const std::set<uint16_t> indexes = air_switch.list_known_cameras();
+      command.is_off_air && command.camera_index && !indexes.empty() && !indexes.contains(*command.camera_index)) {
+    return describe_partial_confirmation(fmt::format("{}{}. This gateway knows only camera {}, so check the index",
+                                                     kMissingSourcesPrefix, format_camera_source(*command.camera_index),
+                                                     fmt::join(indexes, ", ")));
   }
-  return response;
+  return describe_state();
 }
 
 HttpResponse AirEndpoint::describe_state() {

@@ -26,7 +26,8 @@ class AirEndpoint {
     std::optional<uint16_t> camera_index;
     TimePoint arrival_time;
     std::string if_match;
-    bool is_camera_unknown = false;  // Set by start_command.
+    std::vector<uint16_t> stopped_indexes;  // Of the gateways whose replaced processes the operator has stopped.
+    bool is_camera_unknown = false;         // Set by start_command.
   };
 
   // These run on the gateway's thread.

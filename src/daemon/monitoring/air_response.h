@@ -12,6 +12,8 @@ inline constexpr std::string_view kAirEntityTagPrefix = "\"air-";
 inline constexpr unsigned kMissingSourcesStatusCode = 424;
 // Their names follow, separated by ", " and ended by ". ".
 inline constexpr std::string_view kMissingSourcesPrefix = "applied, but NOT confirmed by ";
+// With an index, the name among those of a replaced gateway process that may still run.
+inline constexpr std::string_view kPreviousGatewayPrefix = "previous-gateway-";
 
 // Describes AirStatus::kOffSinceStart.
 inline constexpr std::string_view kOffSinceStartNotice =

@@ -25,5 +25,7 @@ std::vector<Problem> diagnose_site(const GatewayStatus& gateway,
                                    const std::vector<const GatewayStatus*>& gateways = {});
 std::vector<Problem> diagnose_refusals(const std::vector<const GatewayStatus*>& gateways, const SiteNames& names,
                                        const StreamFilter& is_explained);
+// The `off_air` notices of diagnose_site, without costs.
+std::vector<Problem> diagnose_air_state(const GatewayStatus& gateway);
 
 }  // namespace viewcast

@@ -64,7 +64,7 @@ std::optional<SpaceStatus> MonitorThread::read_status(StatusScope scope) {
   if (scope == StatusScope::kSite) status.remote_gateways.clear();
   status.unix_offset = sample_wall_clock().get_offset();
   const std::scoped_lock lock(mutex_);
-  status.problems = monitor_.list_problems();
+  status.problems = monitor_.list_current_problems(status);
   return std::move(status);
 }
 

@@ -102,6 +102,11 @@ class SiteDiagnosis {
     return std::move(problems_);
   }
 
+  std::vector<Problem> list_air_notices() && {
+    check_air_state();
+    return std::move(problems_);
+  }
+
  private:
   Problem& add_problem(const char* kind, Severity severity, std::string subject, std::string description,
                        std::string remedy) {
@@ -365,6 +370,10 @@ class SiteDiagnosis {
 };
 
 }  // namespace
+
+std::vector<Problem> diagnose_air_state(const GatewayStatus& gateway) {
+  return SiteDiagnosis(gateway, {}).list_air_notices();
+}
 
 std::vector<Problem> diagnose_site(const GatewayStatus& gateway, const std::vector<const GatewayStatus*>& gateways) {
   return SiteDiagnosis(gateway, gateways).list_problems();

@@ -158,6 +158,27 @@ void SpaceMonitor::record_samples(const SpaceStatus& status) {
   interval_samples_.clear();
 }
 
+std::vector<Problem> SpaceMonitor::list_current_problems(const SpaceStatus& status) const {
+  const auto is_own_air_notice = [&](const Problem& problem) {
+    return problem.kind == "off_air" && problem.site_name == status.gateway.site_name;
+  };
+  std::vector<Problem> notices = diagnose_air_state(status.gateway);
+  std::vector<Problem> problems = list_problems();
+  std::erase_if(problems, [&](const Problem& problem) {
+    return is_own_air_notice(problem) && std::ranges::count(notices, problem.get_key(), &Problem::get_key) == 0;
+  });
+  for (Problem& notice : notices) {
+    notice.start_time = status.time;
+    const auto problem = std::ranges::find(problems, notice.get_key(), &Problem::get_key);
+    if (problem == problems.end()) {
+      problems.push_back(std::move(notice));
+    } else {
+      problem->remedy = std::move(notice.remedy);
+    }
+  }
+  return problems;
+}
+
 SpaceHistory SpaceMonitor::get_history() const {
   SpaceHistory history = history_;
   history.events = tracker_.list_events();

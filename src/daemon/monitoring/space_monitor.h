@@ -54,6 +54,8 @@ class SpaceMonitor {
   void record_status(SpaceStatus status);
 
   [[nodiscard]] std::vector<Problem> list_problems() const { return tracker_.list_problems(); }
+  // The same for an answer with `status`, which is newer than the recorded one: the own air state is that of `status`.
+  [[nodiscard]] std::vector<Problem> list_current_problems(const SpaceStatus& status) const;
   [[nodiscard]] SpaceHistory get_history() const;
 
   // Leaves out the oldest samples and events that exceed StatusExchange::kMaxHistorySize.

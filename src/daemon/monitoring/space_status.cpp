@@ -23,9 +23,12 @@ void adopt_site_figures(GatewayStatus& standby, GatewayStatus active) {
   standby.viewers = std::move(active.viewers);
   standby.edges = std::move(active.edges);
   standby.edge_receivers = std::move(active.edge_receivers);
+  // A standby learns of an air command before its confirmation, and the report may be seconds older.
+  for (CameraStatus& camera : active.cameras) {
+    const auto own_camera = std::ranges::find(standby.cameras, camera.camera_index, &CameraStatus::camera_index);
+    camera.is_off_air = own_camera == standby.cameras.end() ? standby.is_off_air : own_camera->is_off_air;
+  }
   standby.cameras = std::move(active.cameras);
-  standby.is_off_air = active.is_off_air;
-  standby.is_off_air_since_start = active.is_off_air_since_start;
   standby.on_air_count = active.on_air_count;
   standby.refuses_outside_viewers = active.refuses_outside_viewers;
   standby.is_isolated = active.is_isolated;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <regex>
 
 #include "core/base/error.h"
 #include "daemon/monitoring/air_response.h"
@@ -17,7 +18,7 @@ constexpr Duration kConcurrencyWindow = 100ms;
 constexpr int kMissingSourcesExitCode = 3;
 
 struct AirOptions {
-  StatusQuery query;
+  ListenerOptions listener;
   std::vector<std::string> absent_sources;
 };
 
@@ -70,6 +71,17 @@ void check_missing_sources(std::string_view message, const std::vector<std::stri
   throw CLI::RuntimeError(kMissingSourcesExitCode);
 }
 
+// Returns the query that states which of absent_sources are replaced gateway processes, or "" if none is.
+std::string format_stopped_query(const std::vector<std::string>& absent_sources) {
+  static const std::regex kProcessPattern(std::string(kPreviousGatewayPrefix) + "([0-9]{1,3})");
+  std::string query;
+  for (const std::string& name : absent_sources) {
+    if (std::smatch match; std::regex_match(name, match, kProcessPattern))
+      query += (query.empty() ? "?stopped=" : ",") + match.str(1);
+  }
+  return query;
+}
+
 void send_air_command(const AirOptions& options, const std::string& setting, const CLI::Option& camera_option) {
   HttpRequest request{.path = "/api/air/" + setting, .is_put = true};
   std::string camera_text;
@@ -80,8 +92,13 @@ void send_air_command(const AirOptions& options, const std::string& setting, con
     }
     request.path += fmt::format("/{}", camera_text);
   }
-  if (setting == "on") request.if_match = fetch_entity_tag(options.query);
-  const HttpResponse response = send_air_request(options.query, request);
+  const StatusQuery query = make_status_query(options.listener);
+  if (setting == "on") {
+    request.if_match = fetch_entity_tag(query);
+  } else {
+    request.path += format_stopped_query(options.absent_sources);
+  }
+  const HttpResponse response = send_air_request(query, request);
   const std::string_view body = response.body;
   const bool is_partial = response.status_code == kMissingSourcesStatusCode;
   const std::string_view state = is_partial ? body.substr(body.find('\n') + 1) : body;
@@ -98,17 +115,20 @@ void add_air_command(CLI::App& application) {
   CLI::App* air = application.add_subcommand("air", "Take the site or one camera off the air, or put it on the air");
   air->require_subcommand(1);
   CLI::App* show = air->add_subcommand("show", "Print what is on the air");
-  add_listener_options(*show, options->query);
-  show->callback([options] { fmt::print("{}", send_air_request(options->query, {.path = "/api/air"}).body); });
+  add_listener_options(*show, options->listener);
+  show->callback([options] {
+    fmt::print("{}", send_air_request(make_status_query(options->listener), {.path = "/api/air"}).body);
+  });
   for (const auto& [name, description] :
        {std::pair("off", "Keep frames, audio and data inside the site"), {"on", "Let other sites receive them"}}) {
     CLI::App* command = air->add_subcommand(name, description);
-    add_listener_options(*command, options->query);
+    add_listener_options(*command, options->listener);
     CLI::Option* camera =
         command->add_option("--camera")->description("Only the camera with this index")->type_name("INDEX");
     command
-        ->add_option("--absent", options->absent_sources,
-                     "Sources that are not running and need not confirm, such as camera-3,track-cues, or all")
+        ->add_option(
+            "--absent", options->absent_sources,
+            "Sources that are not running and need not confirm, such as camera-3,track-cues,previous-gateway-0, or all")
         ->delimiter(',')
         ->allow_extra_args(false)
         ->type_name("SOURCES");

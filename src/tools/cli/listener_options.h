@@ -1,3 +1,4 @@
+// How `viewcast air` and `viewcast status` find a gateway's HTTP listener.
 #pragma once
 
 #include "daemon/monitoring/status_client.h"
@@ -5,10 +6,16 @@
 
 namespace viewcast {
 
-inline void add_listener_options(CLI::App& command, StatusQuery& query) {
-  command.add_option("url", query.url, "The gateway's HTTP listener")->capture_default_str();
-  command.add_option("--token-file", query.token_file, "The listener's http.token_file");
-  command.add_option("--ca-file", query.authority_file, "The authority of the listener's TLS certificate");
-}
+struct ListenerOptions {
+  std::string url;
+  std::filesystem::path gateway_file;
+  std::filesystem::path token_file;
+  std::filesystem::path authority_file;
+};
+
+void add_listener_options(CLI::App& command, ListenerOptions& options);
+// Without a URL, the gateway's file supplies what the other options omit. Throws InputError if --gateway-file is
+// unusable.
+StatusQuery make_status_query(const ListenerOptions& options);
 
 }  // namespace viewcast

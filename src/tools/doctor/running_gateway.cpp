@@ -2,25 +2,14 @@
 
 #include "daemon/monitoring/status_client.h"
 #include "platform/files/bounded_json.h"
-#include "platform/runtime/address_text.h"
 
 namespace viewcast {
 namespace {
 
 constexpr const char* kSubject = "running gateway";
 
-std::string get_status_url(const HttpConfig& http, uint16_t gateway_index) {
-  SocketAddress address = http.listen_address;
-  if (is_wildcard_address(address)) address = SocketAddress::from_ipv4(0x7F000001, address.port);
-  if (http.tls_certificate_file.empty()) return "http://" + format_socket_address(address);
-  // The certificate is for the name that browsers use.
-  return gateway_index < http.site_urls.size() ? http.site_urls[gateway_index]
-                                               : "https://" + format_socket_address(address);
-}
-
 std::string fetch_site_status(const HttpConfig& http, uint16_t gateway_index) {
-  return fetch_status_json(
-      {.url = get_status_url(http, gateway_index), .token_file = http.token_file, .is_site_only = true});
+  return fetch_listener_response(make_local_query(http, gateway_index), "/api/site");
 }
 
 }  // namespace
@@ -64,7 +53,7 @@ std::vector<Finding> check_running_gateway(const GatewayFile& file) {
     return assess_status_json(fetch_site_status(*file.http, file.gateway.gateway_index), file.gateway.layout.site_name);
   } catch (const std::exception& error) {
     return {{Severity::kWarning, kSubject, std::string("cannot read its problems: ") + error.what(),
-             "run viewcast status with the listener's URL, and --ca-file for a private TLS certificate"}};
+             "check that the gateway runs, and reload it if its certificate or token has changed"}};
   }
 }
 

@@ -164,7 +164,52 @@ TEST_F(ContactTest, AReplacementNeedsEveryCameraIfThePreviousProcessMayRun) {
   GatewayNode& replacement = start_gateway(0, 1, 5);
   EXPECT_EQ(run_off_command(replacement), AirOutcome::kSourcesMissing);
   replacement.gateway.set_expected_cameras({});
-  EXPECT_EQ(run_off_command(replacement), AirOutcome::kNoSource);
+  EXPECT_EQ(run_off_command(replacement), AirOutcome::kSourcesMissing);
+  EXPECT_THAT(confirmation_.replaced_indexes, ElementsAre(0));
+}
+
+TEST_F(ContactTest, AnOffNeedsAReplacedProcessUntilTheOperatorStatesThatItIsStopped) {
+  start_gateway(0, 2);
+  GatewayNode* sibling = &start_gateway(1, 2);
+  cut_addresses_ = {make_address(0, 0)};
+  GatewayNode* replacement = &start_gateway(0, 2, 5);
+  EXPECT_EQ(run_off_command(*replacement, {sibling}), AirOutcome::kSourcesMissing);
+  replacement->gateway.mark_previous_processes_stopped(1);
+  EXPECT_EQ(run_off_command(*replacement, {sibling}), AirOutcome::kSourcesMissing);
+  EXPECT_THAT(confirmation_.replaced_indexes, ElementsAre(0));
+  replacement->gateway.mark_previous_processes_stopped(0);
+  EXPECT_EQ(run_off_command(*replacement, {sibling}), AirOutcome::kConfirmed);
+  EXPECT_EQ(run_off_command(*sibling, {replacement}), AirOutcome::kConfirmed);
+
+  network_.kill_node(*sibling);
+  replacement = &start_gateway(0, 2, 5);
+  sibling = &start_gateway(1, 2);
+  EXPECT_EQ(run_off_command(*sibling, {replacement}), AirOutcome::kConfirmed);
+  cut_addresses_.insert(replacement->address);
+  EXPECT_EQ(run_off_command(*sibling, {&start_gateway(0, 2, 6)}), AirOutcome::kSourcesMissing);
+}
+
+TEST_F(ContactTest, AReplacementIsRememberedWhileTheSiteAndItsPeerRestartInTurn) {
+  expected_cameras_.clear();
+  start_gateway(0, 1);
+  cut_addresses_ = {make_address(0, 0)};
+  start_gateway(0, 1, 5);
+  network_.start_gateway(1, make_config(1));
+  network_.run_for(10s);
+  GatewayNode& replacement = start_gateway(0, 1, 5);
+  replacement.gateway.request_stop(replacement.get_time());
+  network_.run_for(5s);
+  EXPECT_EQ(run_off_command(start_gateway(0, 1, 5)), AirOutcome::kSourcesMissing);
+  EXPECT_THAT(confirmation_.replaced_indexes, ElementsAre(0));
+}
+
+TEST_F(ContactTest, AnOffNeedsNoProcessThatHasAnnouncedItsStop) {
+  GatewayNode& gateway = start_gateway(0, 2);
+  GatewayNode& sibling = start_gateway(1, 2);
+  gateway.gateway.request_stop(gateway.get_time());
+  network_.run_for(5s);
+  network_.kill_node(gateway);
+  EXPECT_EQ(run_off_command(sibling, {&start_gateway(0, 2, 5)}), AirOutcome::kConfirmed);
 }
 
 TEST_F(ContactTest, AReplacementNamesASourceThatOnlyThePreviousProcessKnew) {

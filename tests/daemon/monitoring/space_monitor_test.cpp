@@ -22,6 +22,29 @@ TEST(SpaceMonitor, HealthySpaceHasNoFault) {
   EXPECT_THAT(describe_faults(run.monitor.get_history().events), IsEmpty());
 }
 
+TEST(SpaceMonitor, AnAnswerHasTheCurrentAirStateAndNotTheRecordedOne) {
+  const SpaceStatus on_air = merge_reports(TimePoint(1s), {.site_name = "a", .is_active = true}, {});
+  SpaceStatus off_air = on_air;
+  off_air.gateway.is_off_air = true;
+  SpaceStatus off_since_start = off_air;
+  off_since_start.gateway.is_off_air_since_start = true;
+  const auto list_remedies = [](const SpaceStatus& recorded_status, const SpaceStatus& current_status) {
+    SpaceMonitor monitor;
+    monitor.record_status(recorded_status);
+    std::vector<std::string> remedies;
+    for (const Problem& problem : monitor.list_current_problems(current_status)) {
+      if (problem.kind == "off_air") remedies.push_back(problem.remedy);
+    }
+    return remedies;
+  };
+  EXPECT_THAT(list_remedies(off_since_start, on_air), IsEmpty());
+  GatewayStatus old_report = off_air.gateway;
+  old_report.cameras = {{.is_off_air = true}};
+  EXPECT_THAT(list_remedies(off_air, merge_reports(TimePoint(1s), {.site_name = "a"}, {old_report})), IsEmpty());
+  EXPECT_THAT(list_remedies(on_air, off_air), ElementsAre(HasSubstr("This is no fault")));
+  EXPECT_THAT(list_remedies(off_since_start, off_air), ElementsAre(HasSubstr("This is no fault")));
+}
+
 TEST(SpaceMonitor, NamesEachFaultOnceAtItsCause) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {R"({"type": "stop_gateway", "site": "b", "gateway": 1}, {"time_s": 6, "type": "stop_gateway", "site": "b", "gateway": 0})",

@@ -273,11 +273,14 @@ TEST(SpaceStatus, ASiteThatStartedOffTheAirIsToldWhy) {
   }));
 }
 
-TEST(SpaceStatus, AStandbyShowsTheAirStateOfOneGateway) {
-  const GatewayStatus active = make_watched_status(true).gateway;
-  const SpaceStatus status = merge_reports({}, {.site_name = active.site_name, .gateway_index = 1}, {active});
-  EXPECT_TRUE(status.gateway.is_off_air);
-  EXPECT_TRUE(status.gateway.cameras.at(0).is_off_air);
+TEST(SpaceStatus, AStandbyShowsItsOwnAirStateForTheSiteAndTheCameras) {
+  for (const bool is_off_air : {false, true}) {
+    const GatewayStatus active = make_watched_status(!is_off_air).gateway;
+    const SpaceStatus status =
+        merge_reports({}, {.site_name = active.site_name, .gateway_index = 1, .is_off_air = is_off_air}, {active});
+    EXPECT_EQ(status.gateway.is_off_air, is_off_air);
+    EXPECT_EQ(status.gateway.cameras.at(0).is_off_air, is_off_air);
+  }
 }
 
 TEST(SpaceStatus, KeepsANameWithSpecialCharactersAsText) {

@@ -1,5 +1,5 @@
 """A gateway loses its paths to its sibling and the other site, and is replaced at a new address while it still runs.
-After a confirmed `air off`, its process crashes and restarts. A camera and a guest know only the old address.
+After an `air off`, its process crashes and restarts. A camera and a guest know only the old address.
 
 Expected: the guest still gets no frame. The control omits the restart.
 """
@@ -28,7 +28,7 @@ def check_leak():
     Path("a-2.toml").write_text(text.replace(".1.1:", ".1.3:").replace('"a-0', '"a-2').replace(":8010", ":8012"))
     start_process([VIEWCAST, "gateway", "a-2.toml"], "a-2.log")
     time.sleep(12)
-    run_viewcast("air", "off", "http://127.0.0.1:8011")
+    run_viewcast("air", "off", "http://127.0.0.1:8011", "--absent", "all")
     if not IS_CONTROL:
         space.stop_process("a-0")
         space.start_gateway("a", 0)
