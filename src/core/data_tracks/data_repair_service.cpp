@@ -1,18 +1,16 @@
 #include "core/data_tracks/data_repair_service.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "core/privacy/access_control.h"
 
 namespace viewcast {
 namespace {
 
-// Past this, the largest log loses its oldest packets.
-constexpr size_t kMaxCacheByteCount = size_t{64} << 20;
-constexpr size_t kMaxLogCount = 4 * kMaxDataTrackCount;
-// For each peer: several times what a subscriber needs to catch up with the fastest track.
+// For each subscriber: several times what it needs to catch up with the fastest track.
 constexpr Duration kMinRequestInterval = 2ms;
+// An edge or a gateway requests the tracks of many subscribers.
+constexpr Duration kMinProxyRequestInterval = kMinRequestInterval / 10;
 constexpr Duration kMaxRequestBurst = 500ms;
 
 static_assert(kMaxGatewaysPerSite <= 8 * sizeof(DataRepairRequest::visited_gateway_mask));
@@ -24,34 +22,18 @@ bool may_forward(const DataRepairRequest& request) {
 
 }  // namespace
 
-void DataRepairService::cache_packet(const DataPacket& packet) {
-  const std::pair key(packet.track, packet.epoch);
-  if (packet.sequence == 0 || (logs_.size() == kMaxLogCount && !logs_.contains(key))) return;
-  DataLog& log = logs_[key];
-  byte_count_ -= log.get_byte_count();
-  log.add_packet(packet);
-  byte_count_ += log.get_byte_count();
-  while (byte_count_ > kMaxCacheByteCount) {
-    DataLog& largest_log = *std::ranges::max_element(std::views::values(logs_), {}, &DataLog::get_byte_count);
-    byte_count_ -= largest_log.get_byte_count();
-    largest_log.remove_oldest_packet();
-    byte_count_ += largest_log.get_byte_count();
-  }
-}
-
 void DataRepairService::remove_expired_packets(TimePoint now) {
-  byte_count_ = 0;
-  for (DataLog& log : std::views::values(logs_)) {
-    log.remove_expired_packets(now);
-    byte_count_ += log.get_byte_count();
-  }
-  std::erase_if(logs_, [](const auto& entry) { return entry.second.get_byte_count() == 0; });
+  cache_.remove_expired_packets(now);
+  merger_.remove_expired_requests(now);
 }
 
 bool DataRepairService::charge_request(TimePoint now, PeerId peer) {
+  const Peer& entry = context_.peers.at(peer);
+  // The LastHop has charged the request to its browser.
+  if (entry.is_in_process) return true;
   LeakyBucket& bucket = request_buckets_[peer];
   if (bucket.get_backlog(now) > kMaxRequestBurst) return false;
-  bucket.add_cost(now, kMinRequestInterval);
+  bucket.add_cost(now, entry.is_client() && !entry.is_edge() ? kMinRequestInterval : kMinProxyRequestInterval);
   return true;
 }
 
@@ -76,8 +58,9 @@ void DataRepairService::receive_request(TimePoint now, PeerId peer, ByteSpan byt
     for (DataRepair& repair : *repairs) return_repair(now, std::move(repair));
     return;
   }
-  for (DataRepair& repair : get_log(request->track, request->epoch).answer_request(now, *request))
+  for (DataRepair& repair : cache_.answer_request(now, *request))
     return_repair(now, std::move(repair));
+  if (request->track.site != context_.site) merger_.merge_request(now, *request);
   if (request->is_answered()) return;
   const PeerId upstream_peer = find_upstream_peer(now, *request);
   if (upstream_peer == PeerId::kNone && request->track.site == context_.site)
@@ -90,12 +73,6 @@ bool DataRepairService::is_outside(PeerId peer) const {
   const auto entry = context_.peers.find(peer);
   if (entry == context_.peers.end() || entry->second.kind == PeerKind::kSibling) return false;
   return entry->second.kind != PeerKind::kViewer || context_.access->is_outside(peer);
-}
-
-const DataLog& DataRepairService::get_log(const DataTrackId& track, uint32_t epoch) const {
-  static const DataLog kEmptyLog;
-  const auto entry = logs_.find({track, epoch});
-  return entry != logs_.end() ? entry->second : kEmptyLog;
 }
 
 PeerId DataRepairService::find_upstream_peer(TimePoint now, const DataRepairRequest& request) const {
@@ -125,7 +102,7 @@ void DataRepairService::answer_without_publisher(TimePoint now, DataRepairReques
   const auto return_gap = [&](uint64_t first_sequence, uint64_t end_sequence, DataGapReason reason) {
     DataRepair repair = make_gap_repair(request, first_sequence, end_sequence, reason);
     DataGap& gap = repair.gap.value();
-    apply_cache(gap);
+    cache_.trim_gap(gap);
     apply_summary(now, gap, request.is_from_outside);
     end_sequence = gap.end_sequence;
     return_repair(now, std::move(repair));
@@ -155,11 +132,6 @@ void DataRepairService::answer_without_publisher(TimePoint now, DataRepairReques
   }
 }
 
-void DataRepairService::apply_cache(DataGap& gap) const {
-  if (gap.reason != DataGapReason::kLost) return;
-  gap.end_sequence = std::min(gap.end_sequence, get_log(gap.track, gap.epoch).find_sequence_after(gap.first_sequence));
-}
-
 void DataRepairService::apply_summary(TimePoint now, DataGap& gap, bool is_outside) const {
   const DataSummary* summary = epochs_.find_summary(gap.track, gap.epoch);
   if (summary == nullptr) return;
@@ -185,13 +157,13 @@ void DataRepairService::receive_repair(TimePoint now, PeerId peer, ByteSpan byte
   }
   if (std::optional<DataPacket>& packet = repair->packet) {
     context_.access->import_packet(peer, *packet);
-    if (packet->capture_time <= now) cache_packet(*packet);
+    if (packet->capture_time <= now) cache_packet(now, *packet);
   }
   if (std::optional<DataGap>& gap = repair->gap) {
-    apply_cache(*gap);
+    cache_.trim_gap(*gap);
     if (kind == PeerKind::kSibling) apply_summary(now, *gap, is_outside(repair->return_path.back()));
   }
-  return_repair(now, std::move(*repair));
+  for (DataRepair& copy : merger_.distribute_repair(std::move(*repair))) return_repair(now, std::move(copy));
 }
 
 void DataRepairService::return_repair(TimePoint now, DataRepair repair) {

@@ -1,5 +1,6 @@
 // A gateway's part in reliable subscriptions. It answers a DataRepairRequest from its cache of recent packets, passes
-// the rest of the request toward the publisher, and passes the answers back.
+// the rest of the request toward the publisher, and passes the answers back. Equal requests for another site's
+// track are merged.
 //
 // The cache only saves traffic, and serves the messages of a publisher that has exited. A gateway that has lost it
 // passes every request on, so a crash loses no message. Without the publisher, a request visits every gateway of the
@@ -12,14 +13,15 @@
 #include "core/data_tracks/data_sender.h"
 #include "core/data_tracks/page_tracks.h"
 #include "core/gateway_context/neighbor_table.h"
-#include "core/wire/data_log.h"
+#include "core/wire/data_cache.h"
+#include "core/wire/data_request_merger.h"
 
 namespace viewcast {
 
 class DataRepairService {
  public:
   DataRepairService(GatewayContext& context, const NeighborTable& neighbors, const DataPublishers& publishers,
-                    const PageTracks& page_tracks, const DataEpochTable& epochs, const DataRouter& router,
+                    PageTracks& page_tracks, const DataEpochTable& epochs, const DataRouter& router,
                     const DataRouter& ended_router, DataSender& sender)
       : context_(context),
         neighbors_(neighbors),
@@ -30,8 +32,8 @@ class DataRepairService {
         ended_router_(ended_router),
         sender_(sender) {}
 
-  // The packet must be authorized, and its capture time must be on this gateway's clock.
-  void cache_packet(const DataPacket& packet);
+  // As in DataCache.
+  void cache_packet(TimePoint now, const DataPacket& packet) { cache_.add_packet(now, packet); }
   void remove_expired_packets(TimePoint now);
   void receive_request(TimePoint now, PeerId peer, ByteSpan bytes);
   void receive_repair(TimePoint now, PeerId peer, ByteSpan bytes);
@@ -42,15 +44,12 @@ class DataRepairService {
   bool charge_request(TimePoint now, PeerId peer);
   // False for a sibling.
   [[nodiscard]] bool is_outside(PeerId peer) const;
-  [[nodiscard]] const DataLog& get_log(const DataTrackId& track, uint32_t epoch) const;
   // The publisher of the request's epoch, the next gateway toward it, or PeerId::kNone.
   [[nodiscard]] PeerId find_upstream_peer(TimePoint now, const DataRepairRequest& request) const;
   // One that the request has not visited, or PeerId::kNone.
   [[nodiscard]] PeerId find_next_sibling(TimePoint now, const DataRepairRequest& request) const;
   // For a track of this site.
   void answer_without_publisher(TimePoint now, DataRepairRequest request);
-  // Ends a lost gap at the next message that this gateway has.
-  void apply_cache(DataGap& gap) const;
   // Adds what this gateway knows to an answer that was made without the publisher.
   void apply_summary(TimePoint now, DataGap& gap, bool is_outside) const;
   // Sends `repair` to the last peer of its return path.
@@ -59,13 +58,13 @@ class DataRepairService {
   GatewayContext& context_;
   const NeighborTable& neighbors_;
   const DataPublishers& publishers_;
-  const PageTracks& page_tracks_;
+  PageTracks& page_tracks_;
   const DataEpochTable& epochs_;
   const DataRouter& router_;
   const DataRouter& ended_router_;
   DataSender& sender_;
-  std::map<std::pair<DataTrackId, uint32_t>, DataLog> logs_;  // By track and epoch.
-  size_t byte_count_ = 0;                                     // Of all logs.
+  DataCache cache_;
+  DataRequestMerger merger_;
   std::map<PeerId, LeakyBucket> request_buckets_;
 };
 

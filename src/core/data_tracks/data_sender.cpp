@@ -18,6 +18,13 @@ constexpr Duration kResubscriptionTime = 1s;
 constexpr Duration kStandbyTimeout = 2600ms;
 // Beyond a round trip: one of a standby's heartbeats.
 constexpr Duration kPredecessorMargin = 1200ms;
+// A subscriber with a backlog sends requests more often.
+constexpr Duration kRepairTimeout = kIdleReportTimeout;
+// While repairs are sent, these backlogs of the uplink's share set the order in which packets are dropped. Other copies
+// are dropped only past update_max_burst.
+constexpr Duration kMaxBackupBacklog = kMaxDataBurst / 2;
+constexpr Duration kMaxSecondCopyBacklog = kMaxDataBurst * 3 / 4;
+constexpr Duration kMaxRepairBacklog = kMaxDataBurst;
 
 // A subscriber's clock error takes a further one-way delay from the deadline.
 Duration get_hop_delay(const PathStatus& path, PeerKind kind) {
@@ -107,9 +114,9 @@ bool DataSender::is_expired(TimePoint now, const Packet& packet) const {
   return now > packet.header.capture_time + context_.config.deadline;
 }
 
-DataHop& DataSender::get_hop(PeerId peer) {
+DataSender::Line& DataSender::get_line(PeerId peer) {
   const Peer& entry = context_.peers.at(peer);
-  return entry.kind == PeerKind::kViewer ? viewer_lines_[peer].hop : links_[entry.site].hop;
+  return entry.kind == PeerKind::kViewer ? viewer_lines_[peer] : links_[entry.site];
 }
 
 void DataSender::send_packet(TimePoint now, const DataPacket& packet, ByteVector bytes) {
@@ -137,7 +144,13 @@ void DataSender::send_repair(TimePoint now, PeerId peer, const DataRepair& repai
   const Peer& entry = context_.peers.at(peer);
   if (entry.is_in_process || (entry.kind == PeerKind::kViewer && !context_.access->is_outside(peer)))
     return send_copy(now, copy);
-  schedule_copy(now, get_hop(peer).schedule_repair(now, copy.packet->wire_size), copy, kMaxDataBurst);
+  Line& line = get_line(peer);
+  line.repair_time = now;
+  if (entry.kind == PeerKind::kRemoteGateway) site_repair_time_ = now;
+  const bool yields_to_sites = entry.kind == PeerKind::kViewer && now < site_repair_time_ + kRepairTimeout;
+  const Duration max_backlog = yields_to_sites ? kMaxBackupBacklog : kMaxRepairBacklog;
+  if (bucket_.get_backlog(now) <= max_backlog)
+    schedule_copy(now, line.hop.schedule_repair(now, copy.packet->wire_size), copy, max_backlog);
 }
 
 TimePoint DataSender::advance(TimePoint now, TimePoint predecessor_time) {
@@ -174,7 +187,7 @@ void DataSender::send_copy(TimePoint now, const Copy& copy) {
   const Peer& entry = context_.peers.at(peer);
   const bool is_viewer = entry.kind == PeerKind::kViewer;
   const bool is_measured = is_viewer ? viewer_lines_.contains(peer) : peer == links_[entry.site].peers[0];
-  if (is_measured && get_hop(peer).record_sent_packet(now, packet->wire_size))
+  if (is_measured && get_line(peer).hop.record_sent_packet(now, packet->wire_size))
     context_.transport.request_acknowledgement(now, peer);
 }
 
@@ -220,14 +233,24 @@ DataHop::Packet DataSender::make_hop_packet(TimePoint now, const Packet& packet,
 void DataSender::schedule_hop_copies(TimePoint now, const PacketPointer& packet, std::span<const PeerId> peers,
                                      bool is_backup) {
   if (!context_.peers.contains(peers.front())) return;
-  DataHop& hop = get_hop(peers.front());
+  DataHop& hop = get_line(peers.front()).hop;
   const DataHop::Packet hop_packet = make_hop_packet(now, *packet, peers.front());
   TimePoint earliest_time = now;
   for (size_t index = 0; index < peers.size(); ++index, earliest_time += kCopySpacing) {
-    const TimePoint send_time = index == 0 && !is_backup ? hop.schedule_first_copy(now, hop_packet)
+    const bool is_first_copy = index == 0 && !is_backup;
+    if (!is_first_copy && is_displaced_by_repairs(now, peers.front(), index)) continue;
+    const TimePoint send_time = is_first_copy ? hop.schedule_first_copy(now, hop_packet)
                                                          : hop.schedule_redundant_copy(now, hop_packet, index);
     schedule_copy(now, std::max(send_time, earliest_time), {packet, peers[index]}, update_max_burst(now));
   }
+}
+
+bool DataSender::is_displaced_by_repairs(TimePoint now, PeerId peer, size_t copy_index) {
+  const bool is_site = context_.peers.at(peer).kind == PeerKind::kRemoteGateway;
+  const bool is_second_copy = is_site && copy_index == 1;
+  const TimePoint repair_time = std::max(get_line(peer).repair_time, is_second_copy ? kDistantPast : site_repair_time_);
+  return now < repair_time + kRepairTimeout &&
+         bucket_.get_backlog(now) > (is_second_copy ? kMaxSecondCopyBacklog : kMaxBackupBacklog);
 }
 
 void DataSender::schedule_copies(TimePoint now, const PacketPointer& packet) {

@@ -5,7 +5,9 @@
 // The redundancy against loss therefore also covers the crash of that gateway, which this site would learn of only a
 // one-way delay after the takeover.
 //
-// The DataHop of each receiver paces the packets, and drops the redundant copies that its line has no room for.
+// The DataHop of each receiver paces the packets, and drops the redundant copies that its line has no room for. While
+// repairs are sent, they take the uplink's share from the backup copies first, and then from their own line's second
+// copies, so a backlog is fetched at least as fast as it was published.
 #pragma once
 
 #include <deque>
@@ -46,7 +48,7 @@ class DataSender {
   void start_backlog(TimePoint now, const DataTrackId& track);
   // Sends one copy of a packet that has missed its deadline to each site that subscribes here.
   void send_late_sample(TimePoint now, const DataPacket& packet);
-  // Repairs for a peer outside the studio take what the live copies leave of the uplink's share.
+  // Repairs for an outside viewer displace no copy for a site.
   void send_repair(TimePoint now, PeerId peer, const DataRepair& repair);
   // Returns the time of the next call. An active sibling sent its last packet at predecessor_time.
   TimePoint advance(TimePoint now, TimePoint predecessor_time);
@@ -70,6 +72,7 @@ class DataSender {
     DataLineLimit limit;
     int64_t lost_packet_count = 0;             // At the last update_limit.
     TimePoint congestion_time = kDistantPast;  // Of the last queue or loss.
+    TimePoint repair_time = kDistantPast;      // Of the last repair, whether or not it was dropped.
 
     void update_limit(TimePoint now, const PathStatus& path, BitRate capacity);
     [[nodiscard]] bool is_congested(TimePoint now) const {
@@ -94,12 +97,14 @@ class DataSender {
   static PacketPointer make_packet(TimePoint now, DataPacket packet, Topic topic, ByteVector bytes);
   [[nodiscard]] bool is_expired(TimePoint now, const Packet& packet) const;
   // `peer` must be a connected viewer, or a gateway of another site.
-  DataHop& get_hop(PeerId peer);
+  Line& get_line(PeerId peer);
   [[nodiscard]] DataHop::Packet make_hop_packet(TimePoint now, const Packet& packet, PeerId peer) const;
   void schedule_copies(TimePoint now, const PacketPointer& packet);
   void schedule_site_copies(TimePoint now, const PacketPointer& packet, SiteId site, int copy_count);
   // Schedules one copy for each of `peers`, which belong to one hop. On a backup route, the first is redundant too.
   void schedule_hop_copies(TimePoint now, const PacketPointer& packet, std::span<const PeerId> peers, bool is_backup);
+  // Whether the redundant copy with copy_index among those for `peer` must leave the uplink's share to repairs.
+  bool is_displaced_by_repairs(TimePoint now, PeerId peer, size_t copy_index);
   void schedule_backlogs(TimePoint now);
   void record_backlog_packet(const PacketPointer& packet);
   // Returns the backlog of bucket_ past which copies are dropped.
@@ -116,6 +121,7 @@ class DataSender {
   std::multimap<TimePoint, Copy> copies_;  // By send time. Bounded by bucket_.
   DataLineLimit uplink_limit_;
   LeakyBucket bucket_;
+  TimePoint site_repair_time_ = kDistantPast;  // The newest Line::repair_time of links_.
   int peak_copy_count_ = 0;  // The allocator's highest total since bucket_ was empty.
   std::map<DataTrackId, Backlog> backlogs_;
   Duration max_route_delay_{};

@@ -181,7 +181,7 @@ void DataTrackService::forward_packet(TimePoint now, DataPacket packet, bool is_
   const Duration age = now - packet.capture_time;
   const bool is_late = age > context_.config.deadline;
   if (age >= -kMaxCaptureLead) {
-    repairs_.cache_packet(packet);
+    repairs_.cache_packet(now, packet);
     if (packet.track.site == context_.site) epoch_table_.record_packet(now, packet);
   }
   if (is_lateness_monitored(packet.track)) record_lateness(now, packet, is_late);

@@ -96,7 +96,7 @@ PageResponse PageTracks::publish_message(TimePoint now, uint64_t session_id, con
                           .clock_error = std::min(request.clock_error + shift, kMaxClockError)};
   for (DataPacket& packet : split_data_message(header, *request.payload)) {
     queue_packet(epoch, std::move(packet));
-    epoch.history.add_packet(packets_.back());
+    epoch.history.add_packet(now, packets_.back());
   }
   epoch.last_session_id = session_id;
   epoch.last_capture_time = capture_time;
@@ -138,10 +138,10 @@ const PageTracks::Epoch* PageTracks::find_epoch(const DataTrackId& track) const 
 }
 
 std::optional<std::vector<DataRepair>> PageTracks::answer_request(TimePoint now,
-                                                                  const DataRepairRequest& request) const {
+                                                                  const DataRepairRequest& request) {
   const Epoch* epoch = find_epoch(request.track);
   if (epoch == nullptr || epoch->descriptor.epoch != request.epoch) return std::nullopt;
-  return epoch->history.answer_request(now, request);
+  return tracks_.at(request.track.name).epoch.value().history.answer_request(now, request);
 }
 
 }  // namespace viewcast

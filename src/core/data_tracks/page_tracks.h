@@ -66,7 +66,7 @@ class PageTracks {
 
   // Returns nothing unless this gateway publishes the request's track in the request's epoch.
   [[nodiscard]] std::optional<std::vector<DataRepair>> answer_request(TimePoint now,
-                                                                      const DataRepairRequest& request) const;
+                                                                      const DataRepairRequest& request);
 
  private:
   struct Epoch {

@@ -75,6 +75,7 @@ class Edge::Implementation final : TransportListener, FeedSource {
   void receive_report(TimePoint now, const LastHopReport& report);
   void request_keyframe(TimePoint now, const KeyframeRequest& request);
   void publish_input(TimePoint now, LastHopInput input);
+  void publish_repairs(TimePoint now, std::vector<UpstreamRepair> repairs);
   void send_child_state(TimePoint now, Topic topic, ByteVector value);
   void send_revocations(TimePoint now, PeerId peer);
   void receive_revocations(TimePoint now, Topic topic, ByteSpan message);
@@ -144,8 +145,11 @@ TimePoint Edge::Implementation::advance(TimePoint now) {
   }
   if (now >= selection_time_) update_upstream(now);
   const bool is_available = phase_ == Phase::kRunning && now < parent_time_ + kMaxParentlessTime;
-  const TimePoint viewer_time = viewers_.advance(now, is_available, config_.deadline);
-  if (const std::optional<LastHopReport> report = viewers_.take_report()) receive_report(now, *report);
+  TimePoint viewer_time = viewers_.advance(now, is_available, config_.deadline);
+  if (const std::optional<LastHopReport> report = viewers_.take_report()) {
+    receive_report(now, *report);
+    if (!report->repair_requests.empty()) viewer_time = now;  // The cache may have answered them.
+  }
   are_requests_stale_ |= demand_.update_streams(now);
   if (std::exchange(are_requests_stale_, false)) send_requests(now);
   if (now >= load_time_ && find_parent() != nullptr) send_loads(now);
@@ -159,6 +163,7 @@ void Edge::Implementation::update_upstream(TimePoint now) {
   selection_time_ = now + kSelectionInterval;
   are_requests_stale_ |= parents_.select_parent(now, late_frames_.has_late_frames(now));
   if (find_parent() != nullptr) parent_time_ = now;
+  data_.remove_expired_packets(now);
   mirror_.update_states(now, demand_.get_streams());
   if (!feed_.update_children(now, make_feed_state(now))) return;
   demand_.set_child_demand(feed_.sum_demand());
@@ -220,10 +225,8 @@ void Edge::Implementation::receive_report(TimePoint now, const LastHopReport& re
   demand_.add_viewer_demand(change);
   are_requests_stale_ |= !change.data_tracks.empty() || !change.data_patterns.empty();
   for (const KeyframeRequest& request : report.keyframe_requests) request_keyframe(now, request);
-  for (const DataRepairRequest& request : report.repair_requests) {
-    transport_.send_event(now, parents_.get_active_peer(), Topic::kDataRepairRequest, encode_message(request),
-                          /*is_redundant=*/false);
-  }
+  for (const DataRepairRequest& request : report.repair_requests)
+    publish_repairs(now, data_.receive_repair_request(now, parents_.get_active_peer(), request));
 }
 
 // The origin decides whether the audience may cause a key frame.
@@ -247,6 +250,10 @@ void Edge::Implementation::publish_input(TimePoint now, LastHopInput input) {
   if (std::holds_alternative<UpstreamStatuses>(input)) feed_.mark_statuses_changed();
   viewers_.receive_input(now, input);
   if (config_.has_host_last_hops) inputs_.push_back(std::move(input));
+}
+
+void Edge::Implementation::publish_repairs(TimePoint now, std::vector<UpstreamRepair> repairs) {
+  for (UpstreamRepair& repair : repairs) publish_input(now, std::move(repair));
 }
 
 void Edge::Implementation::send_child_state(TimePoint now, Topic topic, ByteVector value) {
@@ -320,7 +327,7 @@ bool Edge::Implementation::receive_from_parent(TimePoint now, PeerId peer, Topic
   if (auto packet = topic == Topic::kDataPacket ? parse_data_packet(message) : std::nullopt) {
     if (is_parent) input = data_.receive_packet(now, peer, std::move(*packet));
   } else if (auto repair = topic == Topic::kDataRepair ? parse_repair(message) : std::nullopt) {
-    if (is_parent) input = data_.receive_repair(now, peer, std::move(*repair));
+    if (is_parent) publish_repairs(now, data_.receive_repair(now, peer, std::move(*repair)));
   } else {
     return false;
   }

@@ -4,13 +4,13 @@
 
 namespace viewcast {
 
-void DataHistory::add_packet(const DataPacket& packet) {
-  log_.add_packet(packet);
+void DataHistory::add_packet(TimePoint now, const DataPacket& packet) {
+  log_.add_packet(now, packet);
   VIEWCAST_ASSERT(packet.sequence == summary_.get_last_sequence() + (packet.fragment_index == 0 ? 1 : 0));
   summary_.add_packet(packet);
 }
 
-std::vector<DataRepair> DataHistory::answer_request(TimePoint now, DataRepairRequest request) const {
+std::vector<DataRepair> DataHistory::answer_request(TimePoint now, DataRepairRequest request) {
   std::vector<DataRepair> answers = log_.answer_request(now, request);
   if (request.subscription_age) {
     const uint64_t sequence = summary_.find_start(now - *request.subscription_age).sequence;

@@ -10,10 +10,10 @@ namespace viewcast {
 class DataHistory {
  public:
   // Call it for every fragment of every message, in order.
-  void add_packet(const DataPacket& packet);
+  void add_packet(TimePoint now, const DataPacket& packet);
   void remove_expired_packets(TimePoint now) { log_.remove_expired_packets(now); }
   // Ignores the sequence numbers that have not been published.
-  [[nodiscard]] std::vector<DataRepair> answer_request(TimePoint now, DataRepairRequest request) const;
+  [[nodiscard]] std::vector<DataRepair> answer_request(TimePoint now, DataRepairRequest request);
 
  private:
   DataLog log_;

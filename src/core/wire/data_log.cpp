@@ -13,29 +13,25 @@ namespace {
 // capture time with its present estimate, so the error of a resent packet grows with its age.
 constexpr double kMaxRouteSkewError = PeerClockBound::kMaxSkewError * (kMaxDataHopCount + 2);
 
-size_t get_memory_size(const DataPacket& packet) {
-  return sizeof packet + packet.payload.size();
-}
-
 }  // namespace
 
-void DataLog::add_packet(const DataPacket& packet) {
-  if (!packets_.try_emplace({packet.sequence, packet.fragment_index}, packet).second) return;
+void DataLog::add_packet(TimePoint now, const DataPacket& packet) {
+  if (!packets_.try_emplace({packet.sequence, packet.fragment_index}, Entry{packet, now + kDataLogDuration}).second) return;
   byte_count_ += get_memory_size(packet);
   while (byte_count_ > kMaxByteCount) remove_oldest_packet();
 }
 
 void DataLog::remove_expired_packets(TimePoint now) {
-  while (!packets_.empty() && packets_.begin()->second.capture_time + kDataLogDuration < now) remove_oldest_packet();
+  while (!packets_.empty() && packets_.begin()->second.expiry_time < now) remove_oldest_packet();
 }
 
 void DataLog::remove_oldest_packet() {
   VIEWCAST_ASSERT(!packets_.empty());
-  byte_count_ -= get_memory_size(packets_.begin()->second);
+  byte_count_ -= get_memory_size(packets_.begin()->second.packet);
   packets_.erase(packets_.begin());
 }
 
-std::vector<DataRepair> DataLog::answer_request(TimePoint now, DataRepairRequest& request) const {
+std::vector<DataRepair> DataLog::answer_request(TimePoint now, DataRepairRequest& request) {
   std::vector<DataRepair> answers;
   if (request.subscription_age) {
     const uint64_t sequence = find_first_sequence_since(now - *request.subscription_age);
@@ -56,7 +52,7 @@ std::vector<DataRepair> DataLog::answer_request(TimePoint now, DataRepairRequest
     while (is_withheld(gap_end_sequence)) ++gap_end_sequence;
     if (gap_end_sequence > message.sequence) {
       answers.push_back(make_gap_repair(request, message.sequence, gap_end_sequence, DataGapReason::kWithheld));
-    } else if (!append_fragments(request, message, answers)) {
+    } else if (!append_fragments(now, request, message, answers)) {
       request.messages.push_back(message);
     }
   }
@@ -69,11 +65,12 @@ std::vector<DataRepair> DataLog::answer_request(TimePoint now, DataRepairRequest
   return answers;
 }
 
-bool DataLog::append_fragments(const DataRepairRequest& request, MissingDataMessage& message,
-                               std::vector<DataRepair>& answers) const {
+bool DataLog::append_fragments(TimePoint now, const DataRepairRequest& request, MissingDataMessage& message,
+                               std::vector<DataRepair>& answers) {
   const auto end = packets_.lower_bound({message.sequence + 1, 0});
   for (auto entry = packets_.lower_bound({message.sequence, 0}); entry != end; ++entry) {
-    const DataPacket& packet = entry->second;
+    auto& [packet, expiry_time] = entry->second;
+    expiry_time = now + kDataLogDuration;
     const auto fragment_bit = static_cast<uint16_t>(1U << packet.fragment_index);
     if ((message.received_fragment_mask & fragment_bit) != 0) continue;
     answers.push_back({.return_path = request.return_path, .packet = packet});
@@ -85,18 +82,18 @@ bool DataLog::append_fragments(const DataRepairRequest& request, MissingDataMess
 
 const DataPacket* DataLog::find_packet(uint64_t sequence) const {
   const auto entry = packets_.lower_bound({sequence, 0});
-  return entry != packets_.end() && entry->second.sequence == sequence ? &entry->second : nullptr;
+  return entry != packets_.end() && entry->second.packet.sequence == sequence ? &entry->second.packet : nullptr;
 }
 
 uint64_t DataLog::find_sequence_after(uint64_t sequence) const {
   const auto entry = packets_.lower_bound({sequence + 1, 0});
-  return entry != packets_.end() ? entry->second.sequence : kMaxDataSequence;
+  return entry != packets_.end() ? entry->second.packet.sequence : kMaxDataSequence;
 }
 
 uint64_t DataLog::find_first_sequence_since(TimePoint capture_time) const {
   const auto entry =
-      std::ranges::find_if(packets_, [&](const auto& other) { return other.second.capture_time >= capture_time; });
-  return entry != packets_.end() ? entry->second.sequence : kMaxDataSequence;
+      std::ranges::find_if(packets_, [&](const auto& other) { return other.second.packet.capture_time >= capture_time; });
+  return entry != packets_.end() ? entry->second.packet.sequence : kMaxDataSequence;
 }
 
 }  // namespace viewcast

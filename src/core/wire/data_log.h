@@ -1,5 +1,8 @@
 // The recent packets of one epoch of a data track, from which a publisher or a gateway answers a DataRepairRequest.
 // A publisher's log has every message of the last kDataLogDuration. A gateway's has those that passed through it.
+//
+// A packet expires kDataLogDuration after it was added or last requested, and never before an earlier one. A backlog
+// therefore stays whole while a subscriber fetches it, however slowly.
 #pragma once
 
 #include <map>
@@ -16,13 +19,13 @@ class DataLog {
   static constexpr size_t kMaxAnswerCount = 64;
 
   // Ignores a duplicate. The capture time must be on this process's clock.
-  void add_packet(const DataPacket& packet);
+  void add_packet(TimePoint now, const DataPacket& packet);
   void remove_expired_packets(TimePoint now);
   // The log must not be empty.
   void remove_oldest_packet();
 
   // Returns what the log can answer, and removes those parts from `request`.
-  [[nodiscard]] std::vector<DataRepair> answer_request(TimePoint now, DataRepairRequest& request) const;
+  [[nodiscard]] std::vector<DataRepair> answer_request(TimePoint now, DataRepairRequest& request);
 
   // These two return kMaxDataSequence if the log has no such message.
   [[nodiscard]] uint64_t find_sequence_after(uint64_t sequence) const;
@@ -32,14 +35,19 @@ class DataLog {
 
  private:
   using Position = std::pair<uint64_t, uint8_t>;  // The sequence number and the fragment index.
+  struct Entry {
+    DataPacket packet;
+    TimePoint expiry_time;
+  };
 
+  static size_t get_memory_size(const DataPacket& packet) { return sizeof(Entry) + packet.payload.size(); }
   // The first fragment that the log has of the message, or null.
   [[nodiscard]] const DataPacket* find_packet(uint64_t sequence) const;
   // Appends the missing fragments that the log has, and marks them in `message`. Returns whether it is then complete.
-  bool append_fragments(const DataRepairRequest& request, MissingDataMessage& message,
-                        std::vector<DataRepair>& answers) const;
+  bool append_fragments(TimePoint now, const DataRepairRequest& request, MissingDataMessage& message,
+                        std::vector<DataRepair>& answers);
 
-  std::map<Position, DataPacket> packets_;
+  std::map<Position, Entry> packets_;
   size_t byte_count_ = 0;
 };
 

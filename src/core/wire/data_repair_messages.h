@@ -1,8 +1,8 @@
 // The messages with which a reliable subscriber fetches the messages of a data track that it lacks.
 //
 // A request travels toward the publisher until a gateway's cache or the publisher's log answers it. Each gateway
-// appends the peer that sent the request to return_path, and removes that entry from each answer, so it keeps no state
-// for a request. If the publisher is gone, the request visits each gateway of its site. Requests and answers may be
+// appends the peer that sent the request to return_path, and removes that entry from each answer, so an answer needs
+// no state on its way. If the publisher is gone, the request visits each gateway of its site. Requests and answers may be
 // lost; the subscriber then repeats its request.
 #pragma once
 
@@ -10,8 +10,8 @@
 
 namespace viewcast {
 
-// For this time after its capture, publishers and gateways keep a message.
-inline constexpr Duration kDataLogDuration = 60s;
+// The least time for which a DataLog keeps a message: an outage of 60 s, and the return of the sessions and routes.
+inline constexpr Duration kDataLogDuration = 65s;
 inline constexpr size_t kMaxRequestedMessageCount = 32;
 // A viewer that stands for others, such as an edge, has this many entries of a return path at most.
 inline constexpr size_t kMaxProxyHopCount = 4;

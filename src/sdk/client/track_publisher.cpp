@@ -117,7 +117,7 @@ std::optional<std::string> TrackPublisher::queue_message(TimePoint now, ByteSpan
     packet.packet_number = ++last_packet_number_;
     if (air_.is_informed()) apply_air_state(packet);
     stamp_packet(now, packet);
-    history_.add_packet(packet);
+    history_.add_packet(now, packet);
     if (!is_late) packets_.push_back(std::move(packet));
   }
   return std::nullopt;

@@ -47,5 +47,24 @@ TEST_F(EdgeDataTrackTest, AReliableSubscriberRepairsAnOutageThroughTheChain) {
   EXPECT_EQ(score.violation_count, 0);
 }
 
+TEST_F(EdgeDataTrackTest, TheReliableSubscribersOfAllEdgesShareTheOriginsRepairs) {
+  scenario_.duration_s = 20;
+  scenario_.events.push_back({3, 8, scenario::Partition{{{{kRelayIndex}, {kEdgeSiteIndex}}}}});
+  AudienceRun run(scenario_);
+  simulator::TrackWorkload workload(run.simulation);
+  const auto& publisher = workload.add_publisher({.site_index = 0});
+  std::vector<const simulator::SubscriberRecord*> subscribers;
+  for (int index = 0; index < 30; ++index)
+    subscribers.push_back(&workload.add_reliable_subscriber(index % 2 == 0 ? kEdgeSiteIndex : leaf_index_));
+  run.simulation.run_to_end();
+
+  for (const simulator::SubscriberRecord* subscriber : subscribers) {
+    const TrackScore score = workload.score_track(publisher, *subscriber, 1s, 19s);
+    ASSERT_EQ(score.latencies.size(), score.published_count);
+    EXPECT_GT(score.latencies.back(), 7s);
+    EXPECT_EQ(score.violation_count, 0);
+  }
+}
+
 }  // namespace
 }  // namespace viewcast::edge_test

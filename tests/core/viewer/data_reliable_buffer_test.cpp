@@ -21,7 +21,7 @@ DataPacket make_packet(uint64_t sequence) {
 // The requests take request_delays, and the later ones the last of these. No hop accounts for that time.
 uint64_t find_first_released_sequence(const std::vector<Duration>& request_delays) {
   DataLog log;
-  for (uint64_t sequence = 1; sequence < 2000; ++sequence) log.add_packet(make_packet(sequence));
+  for (uint64_t sequence = 1; sequence < 2000; ++sequence) log.add_packet(TimePoint(), make_packet(sequence));
   DataReliableBuffer buffer({.messages_per_second = 200}, make_packet(kFirstCoveredSequence).capture_time);
   const DataPacket first_packet = make_packet(kFirstCoveredSequence + 70);
   buffer.receive_packet(first_packet.capture_time, first_packet, {});

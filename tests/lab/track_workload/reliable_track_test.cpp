@@ -42,6 +42,27 @@ class ReliableTrackTest : public SystemTest {
     return score.latencies.empty() ? 0us : score.latencies.back();
   }
 
+  // Each site publishes three skeletons and subscribes to all tracks. The last site is cut off from 3 s on.
+  std::vector<const PublisherRecord*> start_skeleton_mesh(double uplink_mbps, double partition_s, double duration_s) {
+    scenario_ = scenario::make_mesh_scenario(4, 40);
+    for (scenario::Site& site : scenario_.sites) {
+      site.camera_count = 0;
+      site.uplink_mbps = uplink_mbps;
+    }
+    add_event(3, partition_s, scenario::Partition{{std::vector<size_t>{0, 1, 2}, std::vector<size_t>{3}}});
+    start_scenario(duration_s);
+    workload_ = std::make_unique<TrackWorkload>(*simulation_);
+    std::vector<const PublisherRecord*> publishers;
+    for (size_t site_index = 0; site_index < 4; ++site_index) {
+      for (const char* name : {"skeleton0", "skeleton1", "skeleton2"}) {
+        publishers.push_back(&workload_->add_publisher(
+            {.site_index = site_index, .name = name, .payload_size = 1040, .messages_per_second = 30}));
+      }
+      subscriber_ = site_index == 3 ? &workload_->add_reliable_subscriber(3) : &workload_->add_subscriber(site_index);
+    }
+    return publishers;
+  }
+
   void remove_direct_link() { scenario_.links.erase(scenario_.links.begin() + 1); }
 
   // The subscriber must have polled every message of `publishers`, in this order, and before a complete time passed it.
@@ -73,6 +94,47 @@ TEST_F(ReliableTrackTest, DeliversTheMessagesOfAPartitionLateAndThenCatchesUp) {
 
   EXPECT_GT(expect_every_message(24s), 10s);
   EXPECT_FALSE(get_deliveries().back().is_late);
+}
+
+TEST_F(ReliableTrackTest, CatchesUpWhileBackupCopiesWouldFillTheUplinksShare) {
+  const auto publishers = start_skeleton_mesh(/*uplink_mbps=*/70, /*partition_s=*/8, /*duration_s=*/22);
+  finish_scenario();
+
+  for (const PublisherRecord* publisher : publishers) {
+    publisher_ = publisher;
+    expect_every_message(21s);
+  }
+}
+
+TEST_F(ReliableTrackTest, CatchesUpWhileAdmittedCopiesFillTheUplinksShare) {
+  const auto publishers = start_skeleton_mesh(/*uplink_mbps=*/59, /*partition_s=*/8, /*duration_s=*/24);
+  finish_scenario();
+
+  for (const PublisherRecord* publisher : publishers) {
+    publisher_ = publisher;
+    expect_every_message(23s);
+  }
+}
+
+TEST_F(ReliableTrackTest, LosesNothingInAPartitionOfAlmost60Seconds) {
+  isolate_source(3, 59.9);
+  start_workload(80, {.messages_per_second = 5});
+  finish_scenario();
+
+  expect_every_message(79s);
+}
+
+TEST_F(ReliableTrackTest, TheSubscribersOfASiteShareTheirRepairs) {
+  isolate_source(3, 10);
+  start_workload(20);
+  std::vector subscribers{subscriber_};
+  while (subscribers.size() < 30) subscribers.push_back(&workload_->add_reliable_subscriber(2));
+  finish_scenario();
+
+  for (const SubscriberRecord* subscriber : subscribers) {
+    subscriber_ = subscriber;
+    expect_every_message(19s);
+  }
 }
 
 TEST_F(ReliableTrackTest, LosesNothingWhenEveryGatewayOfTheRouteRestarts) {

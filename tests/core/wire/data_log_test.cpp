@@ -1,0 +1,29 @@
+#include "core/wire/data_log.h"
+
+#include <gtest/gtest.h>
+
+namespace viewcast {
+namespace {
+
+bool fetch_message(DataLog& log, Duration time, uint64_t sequence) {
+  log.remove_expired_packets(TimePoint(time));
+  DataRepairRequest request{.messages = {{sequence}}};
+  return log.answer_request(TimePoint(time), request).size() == 1;
+}
+
+TEST(DataLogTest, ABacklogStaysWholeWhileItIsFetchedAndThenExpires) {
+  DataLog log;
+  for (uint64_t sequence = 1; sequence <= 10; ++sequence) log.add_packet(TimePoint(), {.sequence = sequence});
+  for (int sequence = 2; sequence <= 9; ++sequence) EXPECT_TRUE(fetch_message(log, 30s * sequence - 2s, sequence));
+  EXPECT_FALSE(fetch_message(log, 270s, 1));
+  EXPECT_FALSE(fetch_message(log, 270s + kDataLogDuration, 10));
+}
+
+TEST(DataLogTest, KeepsAMessageThatWasOldWhenItWasAdded) {
+  DataLog log;
+  log.add_packet(TimePoint(100s), {.sequence = 1, .capture_time = TimePoint(0s)});
+  EXPECT_TRUE(fetch_message(log, 160s, 1));
+}
+
+}  // namespace
+}  // namespace viewcast
