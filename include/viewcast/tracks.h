@@ -35,7 +35,7 @@ typedef enum viewcast_track_state {
 
 typedef enum viewcast_track_gap {
   VIEWCAST_TRACK_GAP_NONE = 0,    /* A message. */
-  VIEWCAST_TRACK_GAP_LOST = 1,    /* Neither the publisher nor a gateway could resend the messages within 60 s. */
+  VIEWCAST_TRACK_GAP_LOST = 1,    /* Neither the publisher nor a gateway had the messages any more. */
   VIEWCAST_TRACK_GAP_WITHHELD = 2 /* The messages were published off the air, and this client is outside that studio. */
 } viewcast_track_gap;
 

@@ -58,8 +58,7 @@ void DataRepairService::receive_request(TimePoint now, PeerId peer, ByteSpan byt
     for (DataRepair& repair : *repairs) return_repair(now, std::move(repair));
     return;
   }
-  for (DataRepair& repair : cache_.answer_request(now, *request))
-    return_repair(now, std::move(repair));
+  for (DataRepair& repair : cache_.answer_request(now, *request)) return_repair(now, std::move(repair));
   if (request->track.site != context_.site) merger_.merge_request(now, *request);
   if (request->is_answered()) return;
   const PeerId upstream_peer = find_upstream_peer(now, *request);

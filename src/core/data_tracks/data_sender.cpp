@@ -239,8 +239,8 @@ void DataSender::schedule_hop_copies(TimePoint now, const PacketPointer& packet,
   for (size_t index = 0; index < peers.size(); ++index, earliest_time += kCopySpacing) {
     const bool is_first_copy = index == 0 && !is_backup;
     if (!is_first_copy && is_displaced_by_repairs(now, peers.front(), index)) continue;
-    const TimePoint send_time = is_first_copy ? hop.schedule_first_copy(now, hop_packet)
-                                                         : hop.schedule_redundant_copy(now, hop_packet, index);
+    const TimePoint send_time =
+        is_first_copy ? hop.schedule_first_copy(now, hop_packet) : hop.schedule_redundant_copy(now, hop_packet, index);
     schedule_copy(now, std::max(send_time, earliest_time), {packet, peers[index]}, update_max_burst(now));
   }
 }

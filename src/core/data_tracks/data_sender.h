@@ -122,7 +122,7 @@ class DataSender {
   DataLineLimit uplink_limit_;
   LeakyBucket bucket_;
   TimePoint site_repair_time_ = kDistantPast;  // The newest Line::repair_time of links_.
-  int peak_copy_count_ = 0;  // The allocator's highest total since bucket_ was empty.
+  int peak_copy_count_ = 0;                    // The allocator's highest total since bucket_ was empty.
   std::map<DataTrackId, Backlog> backlogs_;
   Duration max_route_delay_{};
   TimePoint standby_time_ = kDistantPast;  // When this gateway last did not serve.

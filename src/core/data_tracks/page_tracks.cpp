@@ -137,8 +137,7 @@ const PageTracks::Epoch* PageTracks::find_epoch(const DataTrackId& track) const 
   return epoch ? &*epoch : nullptr;
 }
 
-std::optional<std::vector<DataRepair>> PageTracks::answer_request(TimePoint now,
-                                                                  const DataRepairRequest& request) {
+std::optional<std::vector<DataRepair>> PageTracks::answer_request(TimePoint now, const DataRepairRequest& request) {
   const Epoch* epoch = find_epoch(request.track);
   if (epoch == nullptr || epoch->descriptor.epoch != request.epoch) return std::nullopt;
   return tracks_.at(request.track.name).epoch.value().history.answer_request(now, request);

@@ -65,8 +65,7 @@ class PageTracks {
   std::vector<DataPacket> take_packets(TimePoint now);
 
   // Returns nothing unless this gateway publishes the request's track in the request's epoch.
-  [[nodiscard]] std::optional<std::vector<DataRepair>> answer_request(TimePoint now,
-                                                                      const DataRepairRequest& request);
+  [[nodiscard]] std::optional<std::vector<DataRepair>> answer_request(TimePoint now, const DataRepairRequest& request);
 
  private:
   struct Epoch {

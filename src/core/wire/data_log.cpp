@@ -16,7 +16,8 @@ constexpr double kMaxRouteSkewError = PeerClockBound::kMaxSkewError * (kMaxDataH
 }  // namespace
 
 void DataLog::add_packet(TimePoint now, const DataPacket& packet) {
-  if (!packets_.try_emplace({packet.sequence, packet.fragment_index}, Entry{packet, now + kDataLogDuration}).second) return;
+  if (!packets_.try_emplace({packet.sequence, packet.fragment_index}, Entry{packet, now + kDataLogDuration}).second)
+    return;
   byte_count_ += get_memory_size(packet);
   while (byte_count_ > kMaxByteCount) remove_oldest_packet();
 }
@@ -47,12 +48,15 @@ std::vector<DataRepair> DataLog::answer_request(TimePoint now, DataRepairRequest
   };
   uint64_t gap_end_sequence = 0;
   for (MissingDataMessage& message : std::exchange(request.messages, {})) {
+    // If the log lacks the message, the subscriber needs the later ones once it has that one or a gap.
+    if (const auto entry = packets_.lower_bound({message.sequence, 0}); entry != packets_.end())
+      entry->second.expiry_time = now + kDataLogDuration;
     if (message.sequence < gap_end_sequence || answers.size() >= kMaxAnswerCount) continue;
     gap_end_sequence = message.sequence;
     while (is_withheld(gap_end_sequence)) ++gap_end_sequence;
     if (gap_end_sequence > message.sequence) {
       answers.push_back(make_gap_repair(request, message.sequence, gap_end_sequence, DataGapReason::kWithheld));
-    } else if (!append_fragments(now, request, message, answers)) {
+    } else if (!append_fragments(request, message, answers)) {
       request.messages.push_back(message);
     }
   }
@@ -65,12 +69,11 @@ std::vector<DataRepair> DataLog::answer_request(TimePoint now, DataRepairRequest
   return answers;
 }
 
-bool DataLog::append_fragments(TimePoint now, const DataRepairRequest& request, MissingDataMessage& message,
-                               std::vector<DataRepair>& answers) {
+bool DataLog::append_fragments(const DataRepairRequest& request, MissingDataMessage& message,
+                               std::vector<DataRepair>& answers) const {
   const auto end = packets_.lower_bound({message.sequence + 1, 0});
   for (auto entry = packets_.lower_bound({message.sequence, 0}); entry != end; ++entry) {
-    auto& [packet, expiry_time] = entry->second;
-    expiry_time = now + kDataLogDuration;
+    const DataPacket& packet = entry->second.packet;
     const auto fragment_bit = static_cast<uint16_t>(1U << packet.fragment_index);
     if ((message.received_fragment_mask & fragment_bit) != 0) continue;
     answers.push_back({.return_path = request.return_path, .packet = packet});
@@ -91,8 +94,8 @@ uint64_t DataLog::find_sequence_after(uint64_t sequence) const {
 }
 
 uint64_t DataLog::find_first_sequence_since(TimePoint capture_time) const {
-  const auto entry =
-      std::ranges::find_if(packets_, [&](const auto& other) { return other.second.packet.capture_time >= capture_time; });
+  const auto entry = std::ranges::find_if(
+      packets_, [&](const auto& other) { return other.second.packet.capture_time >= capture_time; });
   return entry != packets_.end() ? entry->second.packet.sequence : kMaxDataSequence;
 }
 

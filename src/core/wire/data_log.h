@@ -1,8 +1,8 @@
 // The recent packets of one epoch of a data track, from which a publisher or a gateway answers a DataRepairRequest.
 // A publisher's log has every message of the last kDataLogDuration. A gateway's has those that passed through it.
 //
-// A packet expires kDataLogDuration after it was added or last requested, and never before an earlier one. A backlog
-// therefore stays whole while a subscriber fetches it, however slowly.
+// A packet expires kDataLogDuration after it was added, and is kept as long after a request for it or an earlier one.
+// A backlog therefore stays whole while a subscriber fetches it, however slowly.
 #pragma once
 
 #include <map>
@@ -44,8 +44,8 @@ class DataLog {
   // The first fragment that the log has of the message, or null.
   [[nodiscard]] const DataPacket* find_packet(uint64_t sequence) const;
   // Appends the missing fragments that the log has, and marks them in `message`. Returns whether it is then complete.
-  bool append_fragments(TimePoint now, const DataRepairRequest& request, MissingDataMessage& message,
-                        std::vector<DataRepair>& answers);
+  bool append_fragments(const DataRepairRequest& request, MissingDataMessage& message,
+                        std::vector<DataRepair>& answers) const;
 
   std::map<Position, Entry> packets_;
   size_t byte_count_ = 0;

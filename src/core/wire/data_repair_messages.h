@@ -2,8 +2,8 @@
 //
 // A request travels toward the publisher until a gateway's cache or the publisher's log answers it. Each gateway
 // appends the peer that sent the request to return_path, and removes that entry from each answer, so an answer needs
-// no state on its way. If the publisher is gone, the request visits each gateway of its site. Requests and answers may be
-// lost; the subscriber then repeats its request.
+// no state on its way. If the publisher is gone, the request visits each gateway of its site. Requests and answers may
+// be lost; the subscriber then repeats its request.
 #pragma once
 
 #include "core/wire/data_messages.h"

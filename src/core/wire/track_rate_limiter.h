@@ -8,16 +8,19 @@ namespace viewcast {
 
 class TrackRateLimiter {
  public:
-  // Returns false, and charges nothing, while the track is more than kMaxDataBurst ahead of a rate.
-  bool charge_message(TimePoint now, const DataTrackDescriptor& descriptor, size_t payload_size) {
-    if (message_bucket_.get_backlog(now) > kMaxDataBurst || payload_bucket_.get_backlog(now) > kMaxDataBurst ||
-        !charge_data_bytes(wire_bucket_, now, get_data_wire_size(descriptor.name, payload_size),
-                           descriptor.get_wire_rate(), kMaxDataBurst)) {
-      return false;
+  // Returns false, and charges nothing, while the track is more than kMaxDataBurst ahead of a rate. The message may use
+  // the rates that the track has left unused for the last credit_duration.
+  bool charge_message(TimePoint now, const DataTrackDescriptor& descriptor, size_t payload_size,
+                      Duration credit_duration = {}) {
+    for (const LeakyBucket& bucket : {message_bucket_, payload_bucket_, wire_bucket_}) {
+      if (bucket.get_backlog(now) > kMaxDataBurst) return false;
     }
-    message_bucket_.add_cost(now, from_seconds(1 / (descriptor.messages_per_second * kRateTolerance)));
+    const TimePoint start_time = now - credit_duration;
+    message_bucket_.add_cost(start_time, from_seconds(1 / (descriptor.messages_per_second * kRateTolerance)));
     const BitRate payload_rate = BitRate::from_bps(descriptor.bits_per_second * kRateTolerance);
-    payload_bucket_.add_cost(now, payload_rate.get_transfer_time(static_cast<double>(payload_size)));
+    payload_bucket_.add_cost(start_time, payload_rate.get_transfer_time(static_cast<double>(payload_size)));
+    const size_t wire_size = get_data_wire_size(descriptor.name, payload_size);
+    wire_bucket_.add_cost(start_time, descriptor.get_wire_rate().get_transfer_time(static_cast<double>(wire_size)));
     return true;
   }
 

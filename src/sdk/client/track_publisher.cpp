@@ -93,9 +93,9 @@ const DataGrant* TrackPublisher::find_grant(PeerId gateway) const {
 std::optional<std::string> TrackPublisher::queue_message(TimePoint now, ByteSpan payload, TimePoint capture_time,
                                                          Duration capture_error, bool is_private) {
   const DataTrackDescriptor& descriptor = publication_.descriptor;
-  // What a stalled source delivers too late does not count against the rate.
+  // What a stalled source delivers too late uses the rate of the stall, so that it delays no timely message.
   const bool is_late = now > capture_time + retention_time_;
-  if (!is_late && !rate_limiter_.charge_message(now, descriptor, payload.size())) {
+  if (!rate_limiter_.charge_message(now, descriptor, payload.size(), is_late ? now - capture_time : 0us)) {
     return fmt::format("track {}/{} exceeds its bits_per_second = {} or its messages_per_second = {}",
                        descriptor.site_name, descriptor.name, descriptor.bits_per_second,
                        descriptor.messages_per_second);

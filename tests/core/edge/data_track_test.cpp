@@ -53,9 +53,9 @@ TEST_F(EdgeDataTrackTest, TheReliableSubscribersOfAllEdgesShareTheOriginsRepairs
   AudienceRun run(scenario_);
   simulator::TrackWorkload workload(run.simulation);
   const auto& publisher = workload.add_publisher({.site_index = 0});
-  std::vector<const simulator::SubscriberRecord*> subscribers;
-  for (int index = 0; index < 30; ++index)
-    subscribers.push_back(&workload.add_reliable_subscriber(index % 2 == 0 ? kEdgeSiteIndex : leaf_index_));
+  std::vector<const simulator::SubscriberRecord*> subscribers(30);
+  for (size_t index = 0; index < subscribers.size(); ++index)
+    subscribers[index] = &workload.add_reliable_subscriber(index % 2 == 0 ? kEdgeSiteIndex : leaf_index_);
   run.simulation.run_to_end();
 
   for (const simulator::SubscriberRecord* subscriber : subscribers) {

@@ -16,7 +16,14 @@ TEST(DataLogTest, ABacklogStaysWholeWhileItIsFetchedAndThenExpires) {
   for (uint64_t sequence = 1; sequence <= 10; ++sequence) log.add_packet(TimePoint(), {.sequence = sequence});
   for (int sequence = 2; sequence <= 9; ++sequence) EXPECT_TRUE(fetch_message(log, 30s * sequence - 2s, sequence));
   EXPECT_FALSE(fetch_message(log, 270s, 1));
-  EXPECT_FALSE(fetch_message(log, 270s + kDataLogDuration, 10));
+  EXPECT_FALSE(fetch_message(log, 271s + kDataLogDuration, 10));
+}
+
+TEST(DataLogTest, ARequestForAMissingMessageKeepsTheLaterOnes) {
+  DataLog log;
+  log.add_packet(TimePoint(), {.sequence = 500});
+  EXPECT_FALSE(fetch_message(log, 50s, 1));
+  EXPECT_TRUE(fetch_message(log, 100s, 500));
 }
 
 TEST(DataLogTest, KeepsAMessageThatWasOldWhenItWasAdded) {

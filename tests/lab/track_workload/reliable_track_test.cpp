@@ -42,15 +42,15 @@ class ReliableTrackTest : public SystemTest {
     return score.latencies.empty() ? 0us : score.latencies.back();
   }
 
-  // Each site publishes three skeletons and subscribes to all tracks. The last site is cut off from 3 s on.
-  std::vector<const PublisherRecord*> start_skeleton_mesh(double uplink_mbps, double partition_s, double duration_s) {
+  // Each site publishes three skeletons and subscribes to all tracks. The last site is cut off for 8 s.
+  void expect_catch_up_in_skeleton_mesh(double uplink_mbps) {
     scenario_ = scenario::make_mesh_scenario(4, 40);
     for (scenario::Site& site : scenario_.sites) {
       site.camera_count = 0;
       site.uplink_mbps = uplink_mbps;
     }
-    add_event(3, partition_s, scenario::Partition{{std::vector<size_t>{0, 1, 2}, std::vector<size_t>{3}}});
-    start_scenario(duration_s);
+    add_event(3, 8, scenario::Partition{{std::vector<size_t>{0, 1, 2}, std::vector<size_t>{3}}});
+    start_scenario(24);
     workload_ = std::make_unique<TrackWorkload>(*simulation_);
     std::vector<const PublisherRecord*> publishers;
     for (size_t site_index = 0; site_index < 4; ++site_index) {
@@ -60,7 +60,11 @@ class ReliableTrackTest : public SystemTest {
       }
       subscriber_ = site_index == 3 ? &workload_->add_reliable_subscriber(3) : &workload_->add_subscriber(site_index);
     }
-    return publishers;
+    finish_scenario();
+    for (const PublisherRecord* publisher : publishers) {
+      publisher_ = publisher;
+      expect_every_message(23s);
+    }
   }
 
   void remove_direct_link() { scenario_.links.erase(scenario_.links.begin() + 1); }
@@ -97,23 +101,11 @@ TEST_F(ReliableTrackTest, DeliversTheMessagesOfAPartitionLateAndThenCatchesUp) {
 }
 
 TEST_F(ReliableTrackTest, CatchesUpWhileBackupCopiesWouldFillTheUplinksShare) {
-  const auto publishers = start_skeleton_mesh(/*uplink_mbps=*/70, /*partition_s=*/8, /*duration_s=*/22);
-  finish_scenario();
-
-  for (const PublisherRecord* publisher : publishers) {
-    publisher_ = publisher;
-    expect_every_message(21s);
-  }
+  expect_catch_up_in_skeleton_mesh(/*uplink_mbps=*/70);
 }
 
 TEST_F(ReliableTrackTest, CatchesUpWhileAdmittedCopiesFillTheUplinksShare) {
-  const auto publishers = start_skeleton_mesh(/*uplink_mbps=*/59, /*partition_s=*/8, /*duration_s=*/24);
-  finish_scenario();
-
-  for (const PublisherRecord* publisher : publishers) {
-    publisher_ = publisher;
-    expect_every_message(23s);
-  }
+  expect_catch_up_in_skeleton_mesh(/*uplink_mbps=*/59);
 }
 
 TEST_F(ReliableTrackTest, LosesNothingInAPartitionOfAlmost60Seconds) {

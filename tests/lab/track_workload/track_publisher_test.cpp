@@ -48,5 +48,27 @@ TEST(TrackPublisherTest, CountsTheMessagesThatNoGatewayHasAcknowledged) {
   EXPECT_EQ(publisher.count_unacknowledged_messages(), 1);
 }
 
+TEST(TrackPublisherTest, LateMessagesUseOnlyTheRateSinceTheirCapture) {
+  GatewayNetwork network;
+  const GatewayNode& node = network.start_gateway(0, make_config(0));
+  ScriptedPeer& peer = network.connect_peer(node, {Role::kTrack, "site0", 0, "cues"});
+  const GatewaySelector selector;
+  const PublisherClock clock(peer.transport, selector);
+  const AirFollower air(peer.transport, peer.security->get_identity());
+  TrackPublisher publisher({.descriptor = {"site0", "cues", "", 64'000, 50}}, peer.transport, clock, air);
+  publisher.receive_grant(peer.gateway, encode_message(DataGrant{.deadline = 300ms}));
+  const TimePoint start_time = peer.get_time();
+  const auto publish_message = [&](Duration time, Duration capture_time) {
+    return !publisher.queue_message(start_time + time, ByteVector(160), start_time + capture_time, 0us);
+  };
+
+  // A source delivers the messages of a stall of 10 s at once, and continues.
+  for (Duration time = 0s; time < 11s; time += 20ms) ASSERT_TRUE(publish_message(std::max<Duration>(time, 10s), time));
+  // A burst was captured at 11 s, and has waited for 10 s.
+  int accepted_count = 0;
+  for (int index = 0; index < 5000; ++index) accepted_count += publish_message(21s, 11s) ? 1 : 0;
+  EXPECT_NEAR(accepted_count, 50 * to_seconds(10s + kMaxDataBurst), 15);
+}
+
 }  // namespace
 }  // namespace viewcast::gateway_test
