@@ -42,6 +42,16 @@ class RecorderMonitor {
     wait_for_gateway(client_, viewer);
   }
 
+  // A cue that precedes the subscriptions to its track needs a repair, and reaches a distant recorder too late for the
+  // first frames. The nearest recorder's status passes the cue on at once.
+  void wait_for_recorder_subscription() {
+    const TimePoint start_time = read_process_clock();
+    while (!client_.list_tracks() && read_process_clock() < start_time + kConnectionTimeout)
+      std::this_thread::sleep_for(kPollInterval);
+    if (const auto tracks = client_.list_tracks())
+      std::this_thread::sleep_for(start_time + compute_subscription_delay(*tracks) - read_process_clock());
+  }
+
   // Prints a line for each site. Returns SpaceVerdict::is_confirmed.
   bool report_answers(TakeCommand command, const AnswerFilter& is_answer, Duration timeout) {
     const TimePoint start_time = read_process_clock();
@@ -77,13 +87,14 @@ class RecorderMonitor {
       for (const std::string& name : message.status->site_names) answers_.try_emplace(name);
     }
     const auto tracks = client_.list_tracks();
-    for (const viewcast_track_info& track : tracks.value_or(std::vector<viewcast_track_info>())) {
-      if (!std::string_view(track.track).ends_with(fmt::format("/{}", kStatusTrackName))) continue;
+    if (!tracks) return false;
+    for (const viewcast_track_info& track : *tracks) {
+      if (!is_status_track(track.track)) continue;
       // A track that is lossy or short of bandwidth may still deliver.
       answers_[get_site_name(track.track)].is_off_air = track.state == VIEWCAST_TRACK_OFF_AIR;
       listed_site_names_.insert(get_site_name(track.track));
     }
-    return tracks.has_value() && !answers_.empty();
+    return !answers_.empty();
   }
 
   TrackClient client_;
@@ -100,6 +111,7 @@ bool send_take_cue(const TakeConnection& connection, const std::optional<std::st
   TrackClient publisher = create_publisher(connection);
   RecorderMonitor monitor(connection.viewer);
   wait_for_gateway(publisher, connection.viewer);
+  if (take_name) monitor.wait_for_recorder_subscription();
   const std::string cue = format_take_cue(take_name);
   const TimePoint cue_time = read_process_clock();
   publisher.publish_message(cue.data(), cue.size(), publisher.get_time_us());

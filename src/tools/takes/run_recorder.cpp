@@ -44,10 +44,6 @@ TimePoint convert_to_api_time(TimePoint process_time) {
   return TimePoint(read_api_clock()) - (read_process_clock() - process_time);
 }
 
-bool is_status_track(std::string_view track_name) {
-  return track_name.substr(track_name.find('/') + 1) == kStatusTrackName;
-}
-
 bool is_writing(const PartStatus& status) {
   return status.phase == PartPhase::kJoining || status.phase == PartPhase::kRecording ||
          status.phase == PartPhase::kFinishing;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "tools/recording/recorder.h"
+#include "tools/takes/take_clients.h"
 
 namespace viewcast::takes {
 
@@ -27,7 +28,7 @@ SpaceState SpaceMonitor::read_space() {
   for (const viewcast_track_info& track : subscriber_.list_tracks().value_or(std::vector<viewcast_track_info>())) {
     const std::string name = track.track;
     const std::string site_name = name.substr(0, name.find('/'));
-    if (name == site_name + '/' + kStatusTrackName) roster_.record_recorder(site_name);
+    if (is_status_track(name)) roster_.record_recorder(site_name);
     if (std::ranges::none_of(kOmittedTrackPatterns,
                              [&](const char* pattern) { return recording::matches_pattern(pattern, name); }))
       space.site_names.insert(site_name);

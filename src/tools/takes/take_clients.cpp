@@ -2,11 +2,18 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "core/base/error.h"
 #include "platform/security/credential.h"
 #include "tools/stream_io/stream_commands.h"
 
 namespace viewcast::takes {
+namespace {
+
+constexpr Duration kMaxSubscriptionDelay = 1s;
+
+}  // namespace
 
 std::string check_track_credential(const std::string& credential_path, std::string_view track_name) {
   const Identity identity = Credential::load_file(credential_path).get_identity();
@@ -34,6 +41,19 @@ TrackClient create_subscriber(const ConnectionOptions& viewer, std::span<const c
   for (const char* name : track_names) patterns.push_back(fmt::format("*/{}", name));
   client.set_reliable_subscriptions(patterns);
   return client;
+}
+
+Duration compute_subscription_delay(std::span<const viewcast_track_info> tracks) {
+  std::optional<Duration> delay;
+  for (const viewcast_track_info& track : tracks) {
+    if (is_status_track(track.track) && track.state != VIEWCAST_TRACK_OFF_AIR)
+      delay = std::min(delay.value_or(Duration::max()), Duration(track.route_delay_us));
+  }
+  return std::min(3 * delay.value_or(0us), kMaxSubscriptionDelay);
+}
+
+bool is_status_track(std::string_view track_name) {
+  return track_name.substr(track_name.find('/') + 1) == kStatusTrackName;
 }
 
 TakeMessage parse_take_message(const viewcast_track_message& message) {

@@ -19,6 +19,11 @@ TrackClient create_publisher(const TakeConnection& connection, uint32_t bits_per
 // Subscribes reliably to the tracks of these names at every site.
 TrackClient create_subscriber(const ConnectionOptions& viewer, std::span<const char* const> track_names);
 
+// From the declaration of a new track until the nearest recorder among `tracks` has subscribed to it: a round trip,
+// and half as much as a margin. It is 0 if the own site has a recorder.
+Duration compute_subscription_delay(std::span<const viewcast_track_info> tracks);
+// Whether "SITE/NAME" is a recorder's track.
+bool is_status_track(std::string_view track_name);
 TakeMessage parse_take_message(const viewcast_track_message& message);
 
 // Selects one status of each pair that a recorder sends to its own studio: the private one.
