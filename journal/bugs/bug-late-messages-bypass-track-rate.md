@@ -6,5 +6,8 @@
 - **Cause.** A waiting cue keeps its arrival as its capture time. After one deadline the publisher accepted it as late,
   outside the rate, so the whole queue moved into a log that expired before repairs had emptied it.
 - **Fix.** A late message may use only the rate that the track has left unused since its capture. A stalled source still
-  delivers its backlog at once, but a burst waits in the bridge, which counts it at its exit.
-- **Test.** `TrackPublisherTest.LateMessagesUseOnlyTheRateSinceTheirCapture`.
+  delivers its backlog at once, but a burst waits in the bridge, which counts it at its exit. The exit also
+  counts the published cues that no gateway has. A cue that waits for over 50 minutes, as it now can, keeps the privacy of
+  its arrival; it used to become private.
+- **Test.** `TrackPublisherTest.LateMessagesUseOnlyTheRateSinceTheirCapture`,
+  `test_a_bridge_whose_cue_has_reached_no_gateway_exits_with_1`, `CueTimingTest.ACueThatIsTooOld*`.

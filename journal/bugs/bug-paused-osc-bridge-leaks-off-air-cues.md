@@ -5,6 +5,5 @@
   waited in its socket left another site's bridge.
 - **Cause.** A cue's capture time was that of the read.
 - **Fix.** It is the kernel's time of arrival, for the music player's commands too. A step of the wall clock can only
-  make that time earlier. A cue that waits in a paused bridge for longer than the 60 s of the track's history is now
-  reported as lost.
+  make that time earlier.
 - **Tests.** `OscSocketTest.DatesADatagramByItsArrivalAndNotByItsRead`, `privacy/no_publisher_leaks_off_air_input`.

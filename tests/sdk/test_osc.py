@@ -111,6 +111,19 @@ class BridgeTest(unittest.TestCase):
             nyc.start_bridge()
             self.assertGreater(nyc.wait_for_time("/blackout"), due_time_s - MAX_CLOCK_ERROR_S)
 
+    def test_a_bridge_whose_cue_has_reached_no_gateway_exits_with_1(self):
+        with socket.socket(type=socket.SOCK_DGRAM) as silent_gateway:
+            silent_gateway.bind(("127.0.0.1", 0))
+            options = [
+                f"--gateway=127.0.0.1:{silent_gateway.getsockname()[1]}",
+                f"--credential={self.space.get_credential('nyc', 'track-cues')}",
+            ]
+            bridge = self.space.start_process([EXECUTABLE, "osc", "--listen=127.0.0.1:0", *options])
+            run_program("oscsend", "127.0.0.1", bridge.wait_for_log(r"listens on 127.0.0.1:(\d+)")[1], "/cue")
+            bridge.process.terminate()
+            self.assertEqual(bridge.process.wait(TIMEOUT_S), 1)
+        self.assertIn("1 cues had reached no gateway", bridge.read_log())
+
     def test_an_off_air_site_says_that_its_cues_stay_inside(self):
         with EmulatedSpace(EXECUTABLE, deadline_ms=1500) as space:
             nyc, lon = Studio(space, "nyc"), Studio(space, "lon", "--echo")

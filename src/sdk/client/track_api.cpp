@@ -281,6 +281,11 @@ uint64_t viewcast::count_unacknowledged_messages(viewcast_track_client& client) 
   return client.endpoint.count_unacknowledged_messages();
 }
 
+uint64_t viewcast::count_undelivered_messages(viewcast_track_client& client) {
+  const auto lock = client.endpoint.lock_state();
+  return client.endpoint.count_undelivered_messages();
+}
+
 bool viewcast::is_last_message_private(viewcast_track_client& client) {
   return client.is_message_private;
 }

@@ -42,6 +42,9 @@ class TrackEndpoint final : public ClientEndpoint, private GatewayChannel {
   [[nodiscard]] uint64_t count_unacknowledged_messages() const {
     return publisher_ ? publisher_->count_unacknowledged_messages() : 0;
   }
+  [[nodiscard]] uint64_t count_undelivered_messages() const {
+    return publisher_ ? publisher_->count_undelivered_messages() : 0;
+  }
   [[nodiscard]] bool is_replaced() const { return is_replaced_; }
 
  private:

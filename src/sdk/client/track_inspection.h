@@ -14,6 +14,8 @@ namespace viewcast {
 
 // As TrackPublisher::count_unacknowledged_messages. A gateway acknowledges a message within about 100 ms.
 uint64_t count_unacknowledged_messages(viewcast_track_client& client);
+// As TrackPublisher::count_undelivered_messages.
+uint64_t count_undelivered_messages(viewcast_track_client& client);
 // Whether a publisher knows that its site is off the air.
 bool is_site_off_air(viewcast_track_client& client);
 // As AirFollower::poll_input_privacy, with input_time on the clock of the C API.

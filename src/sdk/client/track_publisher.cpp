@@ -58,7 +58,9 @@ void TrackPublisher::receive_grant(PeerId gateway, ByteSpan value) {
   if (!grant || grant->deadline <= 0us || grant->deadline > 1min) return;
   retention_time_ = grant->deadline;
   for (auto& [number, packet] : sent_packets_) {
-    if (grant->receipt.has_number(number)) packet.unacknowledged_sequence = 0;
+    if (!grant->receipt.has_number(number)) continue;
+    packet.unacknowledged_sequence = 0;
+    undelivered_packets_.erase(number);
   }
   gateways_[gateway].grant = std::move(*grant);
 }
@@ -67,9 +69,12 @@ void TrackPublisher::receive_repair_request(TimePoint now, PeerId gateway, ByteS
   std::optional<DataRepairRequest> request = parse_repair_request(bytes);
   if (!request || request->epoch != publication_.epoch || !air_.is_informed()) return;
   for (DataRepair& repair : history_.answer_request(now, std::move(*request))) {
-    if (repair.packet) apply_air_state(*repair.packet);
-    // A message that was published without a gateway has no stamp yet.
-    if (repair.packet && repair.packet->site_stamp.clock_id == 0) stamp_packet(now, *repair.packet);
+    if (std::optional<DataPacket>& packet = repair.packet) {
+      apply_air_state(*packet);
+      // A message that was published without a gateway has no stamp yet.
+      if (packet->site_stamp.clock_id == 0) stamp_packet(now, *packet);
+      undelivered_packets_.erase(packet->packet_number);
+    }
     transport_.send_event(now, gateway, Topic::kDataRepair, encode_message(repair), /*is_redundant=*/false);
   }
 }
@@ -118,6 +123,7 @@ std::optional<std::string> TrackPublisher::queue_message(TimePoint now, ByteSpan
     if (air_.is_informed()) apply_air_state(packet);
     stamp_packet(now, packet);
     history_.add_packet(now, packet);
+    undelivered_packets_[packet.packet_number] = {packet.sequence, now};
     if (!is_late) packets_.push_back(std::move(packet));
   }
   return std::nullopt;
@@ -137,6 +143,14 @@ void TrackPublisher::remove_expired_packets(TimePoint now) {
   for (; !packets_.empty() && packets_.front().capture_time < oldest_time; packets_.pop_front())
     count_message(packets_.front().sequence);
   history_.remove_expired_packets(now);
+  while (!undelivered_packets_.empty() && undelivered_packets_.begin()->second.publish_time + kDataLogDuration < now)
+    undelivered_packets_.erase(undelivered_packets_.begin());
+}
+
+uint64_t TrackPublisher::count_undelivered_messages() const {
+  std::set<uint64_t> sequences;
+  for (const UndeliveredPacket& packet : std::views::values(undelivered_packets_)) sequences.insert(packet.sequence);
+  return sequences.size();
 }
 
 uint64_t TrackPublisher::count_unacknowledged_messages() const {

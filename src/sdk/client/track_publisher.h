@@ -43,6 +43,9 @@ class TrackPublisher {
   TimePoint send_packets(TimePoint now);
   // Of the published messages, those of which no gateway has acknowledged some packet, before or at its deadline.
   [[nodiscard]] uint64_t count_unacknowledged_messages() const;
+  // Of the messages of the last kDataLogDuration, those that an exit would lose: a gateway has neither acknowledged
+  // them nor requested them for a reliable subscriber.
+  [[nodiscard]] uint64_t count_undelivered_messages() const;
 
  private:
   struct Gateway {
@@ -56,6 +59,10 @@ class TrackPublisher {
     TimePoint capture_time;
     uint64_t unacknowledged_sequence = 0;  // Of its message; 0 once a gateway has acknowledged the packet.
     ByteVector bytes;
+  };
+  struct UndeliveredPacket {
+    uint64_t sequence = 0;
+    TimePoint publish_time;
   };
 
   void apply_air_state(DataPacket& packet) const;
@@ -87,6 +94,7 @@ class TrackPublisher {
   std::map<uint64_t, SentPacket> sent_packets_;  // By packet number.
   uint64_t expired_message_count_ = 0;           // Of those that were unacknowledged at their deadline.
   uint64_t last_expired_sequence_ = 0;
+  std::map<uint64_t, UndeliveredPacket> undelivered_packets_;  // By packet number.
 };
 
 }  // namespace viewcast

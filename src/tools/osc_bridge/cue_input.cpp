@@ -115,6 +115,10 @@ Duration CueInput::publish_cues(Duration drain_time, Duration space_offset, cons
   queue_due_takes(drain_time, space_offset);
   for (; !cues_.empty(); cues_.pop_front()) {
     Cue& cue = cues_.front();
+    if (cue.capture_time < publisher.min_capture_time) {
+      cue.capture_time = publisher.min_capture_time;
+      if (cue.privacy == InputPrivacy::kPublic) cue.privacy = InputPrivacy::kUndecided;
+    }
     if (cue.privacy == InputPrivacy::kUndecided && cue.capture_time > cue.arrival_time) {
       cue.privacy = publisher.poll_privacy(cue.arrival_time);
       if (cue.privacy == InputPrivacy::kUndecided) break;

@@ -19,6 +19,8 @@ class CueInput {
     // Returns false if the track's rate does not allow the cue yet.
     std::function<bool(ByteSpan payload, Duration capture_time, bool is_private)> publish_cue;
     std::function<InputPrivacy(Duration arrival_time)> poll_privacy;
+    // An older cue states this time, and carries the privacy of its arrival.
+    Duration min_capture_time = Duration::min();
   };
 
   static constexpr size_t kMaxQueuedCount = 10'000;

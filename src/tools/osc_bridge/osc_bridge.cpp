@@ -28,7 +28,7 @@ constexpr const char* kTrackName = "cues";
 constexpr Duration kExitDelay = 1s;
 // Bounds the delay of a cue that is due during a flood.
 constexpr int kMaxPacketsPerTurn = 100;
-// The library refuses a capture time that is an hour old. An older cue is private, since it cannot state its true time.
+// The library refuses a capture time that is an hour old.
 constexpr Duration kMaxCueAge = 50min;
 
 FileDescriptor open_signal_descriptor() {
@@ -71,6 +71,9 @@ class Bridge {
     const size_t timed_count = get_revision() > 0 ? store_timed_cues() : 0;
     const size_t count = input_.count_queued_cues() + (state_file_.wait_for_write() ? 0 : timed_count);
     if (count > 0) throw std::runtime_error(fmt::format("{} waiting cues were dropped at the exit", count));
+    if (const uint64_t undelivered_count =
+            publisher_ ? count_undelivered_messages(*publisher_->client.get_handle()) : 0)
+      throw std::runtime_error(fmt::format("{} cues had reached no gateway at the exit", undelivered_count));
     if (timed_count > 0) {
       throw std::runtime_error(fmt::format(
           "{} waiting cues are stored, and are dropped unless the bridge restarts before their time", timed_count));
@@ -185,11 +188,10 @@ class Bridge {
 
   Duration publish_cues(TrackClient& client, Duration drain_time) {
     const auto publish_cue = [&](ByteSpan payload, Duration capture_time, bool is_private) {
-      const Duration stated_time = std::max(capture_time, read_api_clock() - kMaxCueAge);
-      return publish_or_drop_message(client, payload, stated_time.count(), 0, is_private || stated_time > capture_time);
+      return publish_or_drop_message(client, payload, capture_time.count(), 0, is_private);
     };
     const auto poll_privacy = [&](Duration time) { return poll_input_privacy(*client.get_handle(), time); };
-    return input_.publish_cues(drain_time, space_offset_, {publish_cue, poll_privacy});
+    return input_.publish_cues(drain_time, space_offset_, {publish_cue, poll_privacy, read_api_clock() - kMaxCueAge});
   }
 
   void receive_cues(TrackClient& client) {

@@ -46,6 +46,13 @@ TEST(TrackPublisherTest, CountsTheMessagesThatNoGatewayHasAcknowledged) {
   }
   EXPECT_EQ(viewer.data_packets.size(), 4);
   EXPECT_EQ(publisher.count_unacknowledged_messages(), 1);
+
+  // A late message is only stored. It is undelivered, as the second one is, until a subscriber requests it.
+  EXPECT_FALSE(publisher.queue_message(peer.get_time(), ByteVector(10), peer.get_time() - 1s, 0us));
+  EXPECT_EQ(publisher.count_undelivered_messages(), 2);
+  const DataRepairRequest request{.track = descriptor.get_id(), .messages = {{2}, {3}}};
+  publisher.receive_repair_request(peer.get_time(), peer.gateway, encode_message(request));
+  EXPECT_EQ(publisher.count_undelivered_messages(), 0);
 }
 
 TEST(TrackPublisherTest, LateMessagesUseOnlyTheRateSinceTheirCapture) {

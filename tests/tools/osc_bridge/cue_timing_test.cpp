@@ -42,6 +42,19 @@ TEST_F(CueTimingTest, AClockThatWasAnHourFastHoldsUpNoLaterCue) {
   EXPECT_THAT(addresses_, ElementsAre("/b"));
 }
 
+TEST_F(CueTimingTest, ACueThatIsTooOldToStateItsTimeKeepsThePrivacyOfItsArrival) {
+  for (const Duration arrival_time : {1s, 2s}) input_.add_packet(arrival_time, kOffset, encode_message("/a", {}));
+  std::vector<std::pair<Duration, bool>> cues;
+  const auto publish_cue = [&](ByteSpan /*payload*/, Duration capture_time, bool is_private) {
+    cues.emplace_back(capture_time, is_private);
+    return true;
+  };
+  input_.publish_cues(2h, kOffset, {publish_cue, [](Duration) { return InputPrivacy::kUndecided; }, 1h});
+  const auto poll_privacy = [](Duration time) { return time < 2s ? InputPrivacy::kPrivate : InputPrivacy::kPublic; };
+  input_.publish_cues(2h, kOffset, {publish_cue, poll_privacy, 1h});
+  EXPECT_THAT(cues, ElementsAre(testing::Pair(1h, true), testing::Pair(1h, false)));
+}
+
 TEST_F(CueTimingTest, StoredCuesThatAreNotYetDueAreRestored) {
   send_cue(0ms, kOffset, "/a");
   send_cue(100ms, kOffset, "/b");
