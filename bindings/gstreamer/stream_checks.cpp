@@ -2,18 +2,35 @@
 
 #include <algorithm>
 #include <array>
+#include <memory>
+#include <vector>
 
 #include "nal_unit_types.h"
 
 namespace viewcast::gstreamer {
+namespace {
+
+// The input pads of its element that feed `output`. A source has none, and a mixer several.
+std::vector<Owned<GstPad>> list_input_pads(GstPad* output) {
+  using Pads = std::vector<Owned<GstPad>>;
+  Pads inputs;
+  const std::unique_ptr<GstIterator, decltype(&gst_iterator_free)> iterator(gst_pad_iterate_internal_links(output),
+                                                                            gst_iterator_free);
+  const auto add_pad = [](const GValue* value, gpointer pads) {
+    static_cast<Pads*>(pads)->emplace_back(GST_PAD(g_value_dup_object(value)));
+  };
+  // A pad that is added meanwhile ends the iteration, and the check of the next key frame finds it.
+  if (iterator) gst_iterator_foreach(iterator.get(), add_pad, &inputs);
+  return inputs;
+}
+
+}  // namespace
 
 void check_source_timestamps(GstPad* pad) {
-  Owned<GstElement> source;
-  for (Owned<GstPad> peer(gst_pad_get_peer(pad)); peer;) {
-    source.reset(gst_pad_get_parent_element(peer.get()));
-    const Owned<GstPad> input(gst_pad_get_single_internal_link(peer.get()));
-    peer.reset(input ? gst_pad_get_peer(input.get()) : nullptr);
-  }
+  const Owned<GstPad> peer(gst_pad_get_peer(pad));
+  if (!peer) return;
+  for (const Owned<GstPad>& input : list_input_pads(peer.get())) check_source_timestamps(input.get());
+  const Owned<GstElement> source(gst_pad_get_parent_element(peer.get()));
   if (!source || g_object_class_find_property(G_OBJECT_GET_CLASS(source.get()), "do-timestamp") == nullptr) return;
   if (Properties(source.get()).get_integer("do-timestamp") == FALSE) return;
   throw std::runtime_error(

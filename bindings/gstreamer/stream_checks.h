@@ -7,7 +7,7 @@
 
 namespace viewcast::gstreamer {
 
-// Refuses a source upstream of `pad` that has do-timestamp=true. The search ends at an element with several inputs.
+// Refuses a source upstream of `pad` that has do-timestamp=true, also behind a mixer.
 void check_source_timestamps(GstPad* pad);
 void check_caps(const GstCaps* caps);
 // Returns whether a viewer can start at `payload`, which is flagged as a key frame. h264parse also flags the plain I

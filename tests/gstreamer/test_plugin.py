@@ -214,6 +214,12 @@ class PluginTest(SiteTestCase):
         camera = self.start_pipeline(f"{source} ! {caps} ! {X264} ! viewcastsink")
         camera.wait_for_log("arrival times; set max-capture-delay-ms")
 
+    def test_a_source_behind_a_mixer_that_stamps_on_arrival_needs_a_declared_delay(self) -> None:
+        source = "videotestsrc is-live=true do-timestamp=true"
+        mixer = f"compositor name=mixer ! {X264} ! viewcastsink"
+        camera = self.start_pipeline(f"{mixer} {SOURCE} ! mixer.sink_0 {source} ! mixer.sink_1")
+        camera.wait_for_log("arrival times; set max-capture-delay-ms")
+
     def test_an_encoder_rests_until_it_is_requested_and_then_fits_a_thin_uplink(self) -> None:
         self.site.run_command("credential", "issue", "space", "site", "wings", "--cameras", "1")
         (self.site.directory / "wings.toml").write_text(
