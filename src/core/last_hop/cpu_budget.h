@@ -21,7 +21,7 @@ class CpuBudget {
     if (is_saturated() && saturated_sample_count_ % 2 == kMinSaturatedSampleCount % 2) {
       rate_ = std::min(admitted_rate, rate_.value_or(admitted_rate)) * kReductionFactor;
     } else if (rate_ && !is_busy_) {
-      rate_ = std::max(*rate_, admitted_rate) * kGrowthFactor;
+      rate_ = std::max({*rate_, admitted_rate, kMinGrowthRate}) * kGrowthFactor;
       if (*rate_ > requested_rate * kGrowthFactor) rate_.reset();
     }
   }
@@ -38,6 +38,8 @@ class CpuBudget {
   static constexpr size_t kMinSaturatedSampleCount = 3;
   static constexpr double kReductionFactor = 0.8;
   static constexpr double kGrowthFactor = 1.1;
+  // A loop that is saturated while it sends nothing, as during an `air off`, gets a rate of 0, which no factor raises.
+  static constexpr BitRate kMinGrowthRate = BitRate::from_mbps(1);
 
   size_t saturated_sample_count_ = 0;
   bool is_busy_ = false;
