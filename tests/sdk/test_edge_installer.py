@@ -186,6 +186,16 @@ class EdgeInstallerTest(unittest.TestCase):
         (self.root / "etc/withdrawn-ticket-keys").write_text("")
         self.assertEqual(self.install_bundle().stdout, b"reloaded\n")
 
+    def test_a_key_that_is_replaced_after_a_public_show_is_withdrawn(self):
+        for key_name in ("shop", "other"):
+            self.write_bundles(SPACE_FILE)
+            self.assertEqual(self.install_bundle().stdout, b"reloaded\n")
+            self.create_key(key_name)
+            self.write_ticket_bundles(key_name=key_name)
+            self.assertEqual(self.install_bundle().stdout, b"reloaded\n")
+        self.write_ticket_bundles(key_name="shop")
+        self.assertIn(b"withdrawn ticket key", self.install_bundle().stderr)
+
     def test_an_invalid_bundle_changes_nothing(self):
         installed_text = (self.root / "etc/edge.toml").read_text()
         (self.bundle / "edge.toml").write_text(installed_text.replace("public = true", "public = false"))
