@@ -22,6 +22,8 @@ merge interval would have to match each route's round trip, so the subscribers' 
 An edge now holds up to 64 MiB of messages.
 
 In the tester's partition of 30 s, the oldest delivered message was 32.7 s old. Before, the backlog's age had grown to 62 s.
+In the simulator, a voice of 25 messages a second catches up with 30 s in 4 s over a clean link of 60 ms, and in 13 s at 140 ms
+with 5% loss. The likely limit there is the subscriber's window of 2 s, which a lost repair holds for one retry. That is unchanged.
 
 **Late messages.** Giving a waiting OSC cue the time of its publication would have kept it timely, but the music player and the
 air state need its true arrival. The rate limiter instead charges a late message from its capture time on.
