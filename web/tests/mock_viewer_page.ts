@@ -2,7 +2,16 @@
 import { dirname } from "node:path";
 import { after, afterEach, before, beforeEach } from "node:test";
 import type { Browser, Page } from "playwright-core";
-import type { Frame, Position, RefusalCause, RefusalDetail, SiteLayout, TrackInfo, ViewerEvent } from "viewcast";
+import type {
+  Frame,
+  Position,
+  RefusalCause,
+  RefusalDetail,
+  SiteLayout,
+  TrackInfo,
+  ViewerEvent,
+  ViewerStatus,
+} from "viewcast";
 import type { DecodedInstant } from "../pages/viewer/decode_worker.js";
 import type { SurfaceImage } from "../pages/viewer/surface_image.js";
 import type { WorkerReport, WorkerRequest } from "../pages/viewer/viewer_worker.js";
@@ -93,7 +102,8 @@ export async function loadPage(query: string): Promise<void> {
 }
 
 export async function setStatus(sites: SiteLayout[], tracks: TrackInfo[] = []): Promise<void> {
-  const status = { siteName: "nyc", deadlineMs: 300, gateways: [{ index: 0, url: "", isActive: true }] };
+  const gateways = [{ index: 0, url: "", isActive: true }];
+  const status: Partial<ViewerStatus> = { siteName: "nyc", deadlineMs: 300, gateways, siteUrls: [] };
   await page.evaluate((report) => (mocks.status = report), { sites, tracks, status } as WorkerReport);
   await page.locator("#sites button").nth(sites.length).waitFor({ state: "attached" });
 }
