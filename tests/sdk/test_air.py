@@ -3,6 +3,7 @@
 import http.client
 import os
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -297,14 +298,23 @@ class AirTest(SiteTestCase):
         address = self.start_gateway(site_keys="")
         self.wait_for_peer()
         live_options = ["--input", "-", "--live", "--max-capture-delay-ms", "100"]
+        bundle = self.site.directory / "camera-0"
+        bundle.mkdir()
+        shutil.copy(self.site.directory / "space/credentials/wings/camera-0.pem", bundle / "credential.pem")
+        (bundle / "options").write_text(f"--gateway {address} --credential credential.pem\n")
+        (self.site.directory / "rig.toml").write_text(
+            'volume_max_meters = [3, 3, 3]\n[[cameras]]\nbundle = "camera-0"\ncommand = ["sleep", "60"]\n'
+        )
         for command, name, signal_number, expected_code in [
             (["camera"], "camera-0", signal.SIGINT, 0),
             (["camera"], "camera-0", signal.SIGHUP, 0),
             (["audio", "send"], "track-voice", signal.SIGTERM, 0),
+            (["capture", "rig.toml"], "camera-0", signal.SIGINT, 0),
             (["camera"], "camera-0", signal.SIGKILL, 3),
         ]:
             connection = ["--gateway", address, "--credential", f"space/credentials/wings/{name}.pem"]
-            arguments = ["env", "--default-signal", EXECUTABLE, *command, *connection, *live_options]
+            options = [] if "capture" in command else [*connection, *live_options]
+            arguments = ["env", "--default-signal", EXECUTABLE, *command, *options]
             source = self.site.start_process(arguments, stdin=subprocess.PIPE).process
             self.addCleanup(source.stdin.close)
 

@@ -18,6 +18,9 @@ namespace {
 // The process group of each ChildProcess, and 0 in unused entries. A signal handler reads them.
 std::array<std::atomic<pid_t>, kMaxCameraCount> group_ids;  // NOLINT(*-avoid-non-const-global-variables)
 
+// By signal number, the action that forward_signal has replaced.
+std::array<struct sigaction, NSIG> previous_actions;  // NOLINT(*-avoid-non-const-global-variables)
+
 void replace_group_id(pid_t old_id, pid_t new_id) {
   for (std::atomic<pid_t>& entry : group_ids) {
     if (pid_t expected = old_id; entry.compare_exchange_strong(expected, new_id)) return;
@@ -29,6 +32,8 @@ void forward_signal(int signal_number) {
   for (const pid_t group_id : group_ids) {
     if (group_id != 0) kill(-group_id, signal_number);
   }
+  const auto previous_handler = previous_actions[signal_number].sa_handler;
+  if (previous_handler != SIG_DFL) return previous_handler(signal_number);
   std::signal(signal_number, SIG_DFL);
   std::raise(signal_number);
 }
@@ -36,7 +41,8 @@ void forward_signal(int signal_number) {
 // A signal that is ignored, as SIGHUP is under nohup, stays ignored.
 void install_signal_handlers() {
   for (const int signal_number : {SIGHUP, SIGINT, SIGQUIT, SIGTERM}) {
-    if (std::signal(signal_number, forward_signal) == SIG_IGN) std::signal(signal_number, SIG_IGN);
+    sigaction(signal_number, nullptr, &previous_actions[signal_number]);
+    if (previous_actions[signal_number].sa_handler != SIG_IGN) std::signal(signal_number, forward_signal);
   }
 }
 

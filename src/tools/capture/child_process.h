@@ -10,7 +10,8 @@ namespace viewcast::capture {
 // A program whose standard output is a pipe. It shares standard error with this process.
 //
 // It leads a process group, so that a driver behind a shell script is stopped with the script. That group does not
-// receive the terminal's signals, so this process forwards SIGHUP, SIGINT, SIGQUIT and SIGTERM before it dies of them.
+// receive the terminal's signals, so this process forwards SIGHUP, SIGINT, SIGQUIT and SIGTERM. Each then has the
+// action that it had before the first ChildProcess, such as that of close_clients_at_stop_signals.
 class ChildProcess {
  public:
   // Throws InputError if the program cannot be started.

@@ -10,6 +10,13 @@
 #include "tools/music/piece_list.h"
 
 namespace viewcast::music {
+namespace {
+
+// One crash during a load may have another cause. Without a limit, a piece for which the kernel kills the player would
+// also end every restarted one.
+constexpr int kMaxLoadAttemptCount = 2;
+
+}  // namespace
 
 MusicPlayer::MusicPlayer(std::vector<std::filesystem::path> paths, PieceLoader loader)
     : paths_(std::move(paths)), loader_(std::move(loader)), pieces_(list_pieces(paths_)) {
@@ -89,12 +96,12 @@ bool MusicPlayer::complete_request(QueuedRequest& request, Duration space_time) 
   return true;
 }
 
-bool MusicPlayer::apply_request(const QueuedRequest& request, Duration space_time) {
+bool MusicPlayer::apply_request(QueuedRequest& request, Duration space_time) {
   const Command& command = request.command;
   const bool was_paused = playhead_.get_state() == PlayState::kPaused;
   switch (command.action) {
     case Action::kLoad:
-      return poll_load(command.piece);
+      return poll_load(request);
     case Action::kPlay:
       playhead_.start_playing();
       break;
@@ -122,10 +129,16 @@ bool MusicPlayer::apply_request(const QueuedRequest& request, Duration space_tim
   return true;
 }
 
-bool MusicPlayer::poll_load(const std::string& selector) {
+bool MusicPlayer::poll_load(Request& request) {
   if (!loading_piece_.valid()) {
     pieces_ = list_pieces(paths_);
-    loading_path_ = pieces_[find_piece(pieces_, selector)];
+    loading_path_ = pieces_[find_piece(pieces_, request.command.piece)];
+    if (++request.load_attempt_count > kMaxLoadAttemptCount) {
+      throw InputError(fmt::format("cannot load \"{}\": the player has ended {} times during this load",
+                                   osc::format_untrusted_text(loading_path_.filename().string()),
+                                   kMaxLoadAttemptCount));
+    }
+    if (request.space_time) ++revision_;  // The request is in the stored snapshot, which must count this attempt.
     loading_piece_ = std::async(std::launch::async, &MusicPlayer::decode_piece, this, loading_path_);
   }
   if (loading_piece_.wait_for(0s) != std::future_status::ready) return false;

@@ -21,6 +21,7 @@ struct Request {
   // Called once the command has applied or failed. `error` is empty after a success.
   std::function<void(const std::string& error)> on_result;
   std::optional<Duration> public_input_time;  // As in get_error_input_time.
+  int load_attempt_count = 0;                 // Includes those of earlier processes, which ended during theirs.
 };
 
 class MusicPlayer {
@@ -72,8 +73,8 @@ class MusicPlayer {
   void apply_requests(Duration space_time);
   // These two return false while the request's piece is being decoded. The second throws InputError.
   bool complete_request(QueuedRequest& request, Duration space_time);
-  bool apply_request(const QueuedRequest& request, Duration space_time);
-  bool poll_load(const std::string& selector);
+  bool apply_request(QueuedRequest& request, Duration space_time);
+  bool poll_load(Request& request);
   [[nodiscard]] Piece decode_piece(const std::filesystem::path& path) const;
   void set_piece(const std::filesystem::path& path, Piece piece);
 

@@ -18,7 +18,8 @@ namespace {
 // A command is stored as the OSC message that it came in, so that parse_command checks it again.
 nlohmann::json format_request(const Request& request, Duration default_time) {
   return {{"message", nlohmann::json::binary(request.command.message)},
-          {"space_time_us", request.space_time.value_or(default_time).count()}};
+          {"space_time_us", request.space_time.value_or(default_time).count()},
+          {"load_attempt_count", request.load_attempt_count}};
 }
 
 Request parse_request(const nlohmann::json& entry, const std::function<void(const std::string&)>& on_result) {
@@ -27,7 +28,8 @@ Request parse_request(const nlohmann::json& entry, const std::function<void(cons
     throw InputError("a stored message is no command of the player");
   return {.command = parse_command(messages[0]),
           .space_time = Duration(entry.at("space_time_us").get<int64_t>()),
-          .on_result = on_result};
+          .on_result = on_result,
+          .load_attempt_count = entry.at("load_attempt_count").get<uint8_t>()};
 }
 
 }  // namespace

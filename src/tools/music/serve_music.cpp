@@ -57,7 +57,7 @@ class MusicServer {
     connection_log_.wait_for_connection(publisher_);
     const Duration deadline = get_space_deadline(*publisher_.get_handle());
     lead_ = options_.lead_ms ? *options_.lead_ms * 1ms : std::min(deadline + kDefaultLeadMargin, audio::kMaxMusicLead);
-    space_offset_ = space_clock_.read_offset(publisher_);
+    space_offset_ = space_clock_.wait_for_offset(publisher_);
     const Duration start_time = read_api_clock();
     state_file_.load_state([&](const nlohmann::json& snapshot) {
       player_.restore_snapshot(snapshot, get_render_time(start_time),

@@ -1,6 +1,8 @@
 // The times of OSC bundles, on the clock of the client library.
 #pragma once
 
+#include <thread>
+
 #include "platform/runtime/process_clock.h"
 #include "viewcast/tracks.hpp"
 
@@ -15,6 +17,20 @@ class SpaceClockOffset {
     if (offset_) return *offset_;
     const ClockSample sample = sample_wall_clock();
     return sample.value - to_api_time(sample.time);
+  }
+
+  // As read_offset, but gives a client that has just been created the time to learn the clock of the space. Stored
+  // times are on that clock, from which this machine's may differ by any amount.
+  Duration wait_for_offset(const TrackClient& client) {
+    constexpr Duration kConnectionTimeout = 3s;
+    // A gateway that has not stated the clock by then has no time reference.
+    constexpr Duration kClockTimeout = 250ms;
+    Duration end_time = read_api_clock() + kConnectionTimeout;
+    while (!client.get_space_clock() && read_api_clock() < end_time) {
+      if (client.get_connection_error() == nullptr) end_time = std::min(end_time, read_api_clock() + kClockTimeout);
+      std::this_thread::sleep_for(2ms);
+    }
+    return read_offset(client);
   }
 
  private:

@@ -118,8 +118,8 @@ class Bridge {
     write_log_line("the OSC bridge sends the cues of the space to {}", fmt::join(options_.destinations, ", "));
   }
 
-  void update_space_offset() {
-    space_offset_ = space_clock_.read_offset((subscriber_ ? subscriber_ : publisher_).value().client);
+  [[nodiscard]] const TrackClient& get_clock_client() const {
+    return (subscriber_ ? subscriber_ : publisher_).value().client;
   }
 
   [[nodiscard]] uint64_t get_revision() const { return input_.get_revision() + output_.get_revision(); }
@@ -133,8 +133,10 @@ class Bridge {
   }
 
   void restore_timed_cues(TimedCues cues) {
-    update_space_offset();
-    if (const size_t count = cues.remove_due_cues(read_api_clock() + space_offset_); count > 0)
+    if (cues.count_cues() == 0) return;
+    const Duration start_time = read_api_clock();
+    space_offset_ = space_clock_.wait_for_offset(get_clock_client());
+    if (const size_t count = cues.remove_due_cues(start_time + space_offset_); count > 0)
       report_error(fmt::format("{} timed cues were due while the bridge was down, and are dropped", count));
     if (!publisher_) cues.takes.clear();
     output_.add_scheduled_messages(std::move(cues.messages));
@@ -144,7 +146,7 @@ class Bridge {
 
   // Returns the time of the next turn.
   Duration run_turn() {
-    update_space_offset();
+    space_offset_ = space_clock_.read_offset(get_clock_client());
     Duration next_time = read_api_clock() + kStatusInterval;
     if (publisher_ && socket_) {
       receive_packets(*socket_);

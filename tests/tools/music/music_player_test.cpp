@@ -204,6 +204,32 @@ TEST_F(MusicPlayerTest, ARestoredPlayerContinuesWhereTheMusicWouldBe) {
   EXPECT_THROW(restore_player(13s), InputError);
 }
 
+TEST_F(MusicPlayerTest, ALoadIsRefusedOnceTwoPlayersHaveEndedDuringIt) {
+  write_piece("duet.wav");
+  write_piece("solo.wav");
+  nlohmann::json snapshot;
+  for (int index = 0; index < 3; ++index) {
+    std::promise<void> load_end;
+    MusicPlayer player({directory_.get_path()}, [&](const std::filesystem::path& path) {
+      load_end.get_future().wait();
+      return load_piece(path);
+    });
+    if (index == 0) {
+      send_command(player, "load", {"solo"}, 10s);
+    } else {
+      player.restore_snapshot(snapshot, 11s, [&](const std::string& error) { results_.push_back(error); });
+    }
+    const uint64_t revision = player.get_revision();
+    player.render_block(11s, 1);
+    EXPECT_GT(player.get_revision(), revision) << "the attempt must be stored";
+    EXPECT_EQ(results_.size(), index / 2);
+    snapshot = player.make_snapshot(11s);
+    load_end.set_value();
+  }
+  EXPECT_THAT(results_, ElementsAre(HasSubstr("has ended 2 times")));
+  EXPECT_TRUE(snapshot["requests"].empty());
+}
+
 TEST_F(MusicPlayerTest, ARefusedCommandKeepsThePieceItsTempoAndItsPosition) {
   write_piece("Pas de deux é.WAV");
   std::ofstream(directory_.get_path() / "notes.mp3") << "not audio";
