@@ -125,6 +125,18 @@ class ExportTest(unittest.TestCase):
         with wave.open(str(self.directory / "out.wav")) as sound:
             self.assertEqual(sound.getnframes(), 2 * 48_000)
 
+    def test_an_export_names_the_sources_whose_gaps_the_take_only_counts(self):
+        notes = ["lon/0 has 24 more gaps", "lon/voice has 1 more gaps", "lon/0 has one layer"]
+        report = {"gaps": [], "notes": notes}
+        self.write_frames([0, 1_000_000], [(0, "lon/voice", OPUS_SILENCE), (1_000_000, "viewcast.take", report)])
+        for arguments, expected_notes in [
+            ("clouds", notes[:2]),
+            ("out.wav", notes[1:2]),
+            ("muted --mute lon/voice", notes[:1]),
+        ]:
+            log = self.export_take(arguments)
+            self.assertEqual([note for note in notes if note in log], expected_notes)
+
     def test_an_export_past_the_end_states_the_end(self):
         self.write_frames([0, 13_800_000], [(0, "lon/voice", OPUS_SILENCE)])
         exit_code, log = self.run_command("export take.mcap out.mp4 --start-s 1:00 --duration-s 30")

@@ -26,6 +26,12 @@ uint64_t read_time_ns(const JsonField& microseconds) {
   return 1000 * static_cast<uint64_t>(microseconds.get_number({.maximum = 9e15}));
 }
 
+std::string read_printable_text(const JsonField& field) {
+  std::string text = field.get_string();
+  std::ranges::replace_if(text, [](unsigned char character) { return character < ' '; }, '?');
+  return text;
+}
+
 }  // namespace
 
 ExportSource::ExportSource(const ExportOptions& options, bool uses_index)
@@ -133,14 +139,21 @@ void ExportSource::log_missing_material(bool includes_streams) const {
   };
   const nlohmann::json root = parse_json(take_text_, options_.file);
   JsonField::Document document{.file_name = options_.file};
-  for (const JsonField& gap : JsonField(root, "take", document).get_member("gaps").get_elements(0, SIZE_MAX)) {
+  const JsonField take(root, "take", document);
+  for (const JsonField& gap : take.get_member("gaps").get_elements(0, SIZE_MAX)) {
     if (read_time_ns(gap.get_member("start_us")) >= get_start_time_ns() + to_ns(options_.duration_seconds) ||
         (options_.start_seconds > 0 && read_time_ns(gap.get_member("end_us")) < get_start_time_ns()) ||
         !is_exported(gap.get_member("source").get_string()))
       continue;
-    std::string text = gap.get_member("text").get_string();
-    std::ranges::replace_if(text, [](unsigned char character) { return character < ' '; }, '?');
-    write_log_line("warning: the export covers a gap of the take: {}", text);
+    write_log_line("warning: the export covers a gap of the take: {}", read_printable_text(gap.get_member("text")));
+  }
+  const std::optional<JsonField> notes = take.find_member("notes");
+  if (!notes) return;
+  // Past the limit of listed gaps, a take stores only the note "SOURCE has COUNT more gaps".
+  for (const JsonField& note : notes->get_elements(0, SIZE_MAX)) {
+    const std::string text = read_printable_text(note);
+    if (text.ends_with(" more gaps") && is_exported(text.substr(0, text.find(' '))))
+      write_log_line("warning: the export may cover gaps whose times the take does not list: {}", text);
   }
 }
 

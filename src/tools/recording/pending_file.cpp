@@ -75,8 +75,16 @@ PendingDirectory::~PendingDirectory() {
 void PendingDirectory::commit_files() {
   sync_file_system(path_);
   const std::vector<fs::path> files(fs::directory_iterator(temporary_path_), {});
-  for (const fs::path& file : files) fs::rename(file, path_ / file.filename());
-  sync_parent_directory(temporary_path_);
+  size_t moved_count = 0;
+  try {
+    // On a full disk, a rename fails when the directory has to grow.
+    for (; moved_count < files.size(); ++moved_count)
+      fs::rename(files[moved_count], path_ / files[moved_count].filename());
+    sync_parent_directory(temporary_path_);
+  } catch (const std::system_error&) {
+    for (size_t index = 0; index < moved_count; ++index) unlink((path_ / files[index].filename()).c_str());
+    throw;
+  }
 }
 
 }  // namespace viewcast::recording

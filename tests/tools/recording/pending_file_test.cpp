@@ -45,5 +45,21 @@ TEST(PendingFileTest, ADirectoryHasOneWriterAndGetsAllOfItsFilesOrNone) {
   EXPECT_EQ(std::ranges::distance(fs::directory_iterator(path)), 1);
 }
 
+// The order of the renames is unspecified, so each file fails in turn.
+TEST(PendingFileTest, AFailedRenameLeavesNoFileInTheDirectory) {
+  const std::array names{"0.ply", "instants.csv"};
+  for (const char* failing_name : names) {
+    const TemporaryDirectory directory;
+    const fs::path& path = directory.get_path();
+    {
+      PendingDirectory output(path);
+      for (const char* name : names) write_text_file(output.get_temporary_path() / name, "text");
+      create_directory(path / failing_name);  // rename() fails with EISDIR.
+      EXPECT_THROW(output.commit_files(), std::system_error);
+    }
+    EXPECT_THAT(std::vector<fs::path>(fs::directory_iterator(path), {}), testing::ElementsAre(path / failing_name));
+  }
+}
+
 }  // namespace
 }  // namespace viewcast::recording
