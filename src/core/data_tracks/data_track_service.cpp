@@ -323,11 +323,16 @@ void DataTrackService::update_tracks(TimePoint now) {
   const DataCatalog whole_catalog = make_catalog(context_.site);
   if (subscribers_.empty()) return;
   const std::map<SiteId, std::string> unreachable_sites = list_unreachable_sites();
+  const auto is_silent = [&](PeerId peer) { return context_.failure_detector.is_silent(now, peer, kMinSiteSilence); };
   for (const auto& [peer, tracks] : subscribers_) {
     DataCatalog catalog = whole_catalog;
     for (const auto& [site, name] : unreachable_sites) {
-      if (context_.access->is_permitted(peer, site) && catalog.unreachable_site_names.size() < kMaxUnreachableSiteCount)
-        catalog.unreachable_site_names.push_back(name);
+      if (!context_.access->is_permitted(peer, site) ||
+          catalog.unreachable_site_names.size() == kMaxUnreachableSiteCount)
+        continue;
+      catalog.unreachable_site_names.push_back(name);
+      if (sessions.contains(site) && std::ranges::all_of(sessions.at(site), is_silent))
+        catalog.silent_site_names.push_back(name);
     }
     catalog.erase_tracks_if([&](const DataTrackId& track) { return !context_.access->is_permitted(peer, track); });
     for (DataRoute& route : catalog.routes) {

@@ -26,6 +26,7 @@ ByteVector filter_catalog(const ViewerSession& session, ByteSpan value) {
   const auto is_excluded = [&](const std::string& site_name) { return !session.is_permitted(make_site_id(site_name)); };
   catalog.erase_tracks_if([&](const DataTrackId& track) { return !session.is_permitted(track); });
   std::erase_if(catalog.unreachable_site_names, is_excluded);
+  std::erase_if(catalog.silent_site_names, is_excluded);
   return encode_message(catalog);
 }
 

@@ -139,9 +139,10 @@ std::optional<DataCatalog> parse_data_catalog(ByteSpan bytes) {
       !std::ranges::all_of(catalog->routes, is_valid_route) ||
       !std::ranges::all_of(catalog->ended_routes, is_valid_route))
     return std::nullopt;
-  const std::vector<std::string>& site_names = catalog->unreachable_site_names;
   const auto is_invalid = [](const std::string& name) { return !name.empty() && !is_valid_name(name); };
-  if (site_names.size() > kMaxUnreachableSiteCount || std::ranges::any_of(site_names, is_invalid)) return std::nullopt;
+  for (const std::vector<std::string>* names : {&catalog->unreachable_site_names, &catalog->silent_site_names}) {
+    if (names->size() > kMaxUnreachableSiteCount || std::ranges::any_of(*names, is_invalid)) return std::nullopt;
+  }
   for (DataRoute& route : catalog->routes) {
     if (route.state > DataTrackState::kOffAir) route.state = DataTrackState::kUnreachable;
   }

@@ -233,6 +233,8 @@ struct DataRoute {
   }
 };
 
+inline constexpr Duration kMinSiteSilence = 2s;
+
 struct DataCatalog {
   static constexpr bool kIsCompact = true;
 
@@ -242,13 +244,18 @@ struct DataCatalog {
   std::vector<std::string> unreachable_site_names;
   // Of the tracks that have only ended epochs. They carry no packets, and lead repair requests to the track's site.
   std::vector<DataRoute> ended_routes;
+  // Those of unreachable_site_names whose sessions have all been silent for kMinSiteSilence. A site may be listed as
+  // unreachable long after its outage began, or during a failover, so the listing alone does not show that.
+  std::vector<std::string> silent_site_names;
 
   // Removes from both lists the routes for whose DataTrackId `predicate` holds.
   void erase_tracks_if(const auto& predicate) {
     for (std::vector<DataRoute>* list : {&routes, &ended_routes})
       std::erase_if(*list, [&](const DataRoute& route) { return predicate(route.descriptor.get_id()); });
   }
-  static auto tie_fields(auto& self) { return std::tie(self.routes, self.unreachable_site_names, self.ended_routes); }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.routes, self.unreachable_site_names, self.ended_routes, self.silent_site_names);
+  }
 };
 
 // Empty if the catalog is malformed or breaks a limit.

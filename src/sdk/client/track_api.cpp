@@ -305,6 +305,12 @@ viewcast_result viewcast::set_backdated_subscriptions(viewcast_track_client& cli
   return set_subscriptions(&client, tracks.data(), tracks.size(), DataDeliveryMode::kReliable, backlog);
 }
 
+std::vector<std::string> viewcast::list_silent_sites(viewcast_track_client& client) {
+  const auto lock = client.endpoint.lock_state();
+  const std::optional<DataCatalog>& catalog = client.endpoint.get_subscriber().get_catalog();
+  return catalog ? catalog->silent_site_names : std::vector<std::string>();
+}
+
 bool viewcast::is_listed_track_closed(viewcast_track_client& client, std::string_view track_name) {
   return std::ranges::count(client.closed_track_names, track_name) > 0;
 }

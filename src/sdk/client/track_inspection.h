@@ -3,7 +3,9 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "core/base/bytes.h"
 #include "core/base/units.h"
@@ -34,5 +36,7 @@ viewcast_result set_backdated_subscriptions(viewcast_track_client& client, std::
                                             Duration backlog);
 // DataTrackDescriptor::is_closed of "SITE/NAME", as of the last call of viewcast_track_client_list_tracks.
 bool is_listed_track_closed(viewcast_track_client& client, std::string_view track_name);
+// DataCatalog::silent_site_names.
+std::vector<std::string> list_silent_sites(viewcast_track_client& client);
 
 }  // namespace viewcast

@@ -6,6 +6,8 @@
 #include <ranges>
 #include <utility>
 
+#include "core/wire/data_messages.h"
+
 namespace viewcast::recording {
 namespace {
 
@@ -101,7 +103,8 @@ void TrackCompleteness::record_listing(const viewcast_track_info& info, TimePoin
 }
 
 void TrackCompleteness::record_sites(TimePoint now, std::span<const std::string> known_names,
-                                     std::span<const std::string> unreachable_names) {
+                                     std::span<const std::string> unreachable_names,
+                                     std::span<const std::string> silent_names) {
   if (now > stop_time_) return verify_site_ends(now, unreachable_names);
   for (const auto names : {known_names, unreachable_names}) {
     for (const std::string& name : names) {
@@ -111,6 +114,8 @@ void TrackCompleteness::record_sites(TimePoint now, std::span<const std::string>
   for (auto& [id, site] : sites_) {
     const bool is_known = site.name.empty() || std::ranges::count(known_names, id, make_site_id) > 0;
     const bool is_reachable = is_known && std::ranges::count(unreachable_names, id, make_site_id) == 0;
+    if (!is_reachable && std::ranges::count(silent_names, id, make_site_id) > 0)
+      site.reachable_time = std::clamp(now - kMinSiteSilence, start_time_, site.reachable_time);
     const Duration duration = now - site.reachable_time;
     const Duration max_duration = std::exchange(site.is_reachable, is_reachable) ? kMaxStall : kMaxSiteOutage;
     if (duration > max_duration && has_open_pattern(site.name)) {

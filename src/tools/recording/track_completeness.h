@@ -41,9 +41,9 @@ class TrackCompleteness {
   // time if the track is listed as closed.
   void record_listing(const viewcast_track_info& info, TimePoint closed_time = kNever);
   // The sites that the gateway knows, and those that it cannot reach, where "" is a [[peers]] entry without a name.
-  // Without a gateway, both lists are empty.
+  // Without a gateway, both lists are empty. `silent_names` is DataCatalog::silent_site_names.
   void record_sites(TimePoint now, std::span<const std::string> known_names,
-                    std::span<const std::string> unreachable_names);
+                    std::span<const std::string> unreachable_names, std::span<const std::string> silent_names = {});
   // The recorder's gateway needs no time to list an outage of own_site.
   void stop_recording(TimePoint stop_time, SiteId own_site);
 

@@ -57,7 +57,7 @@ void TrackRecorder::write_messages(RecordingSink& sink, int64_t unix_offset_us,
   }
   const auto unreachable_names = client_->list_unreachable_sites();
   if (!unreachable_names || client_->get_connection_error() != nullptr) return completeness_.record_sites(now, {}, {});
-  completeness_.record_sites(now, site_names, *unreachable_names);
+  completeness_.record_sites(now, site_names, *unreachable_names, list_silent_sites(*client_->get_handle()));
 }
 
 }  // namespace viewcast::recording

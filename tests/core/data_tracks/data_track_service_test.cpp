@@ -258,6 +258,22 @@ TEST(DataTrackCatalogTest, NamesTheSitesThatNoRouteReaches) {
   EXPECT_EQ(list_sites(viewer), std::vector<std::string>{"site2"});
 }
 
+TEST(DataTrackCatalogTest, TheFirstListingOfAnIdleLinksOutageNamesItsSiteAsSilent) {
+  GatewayNetwork network;
+  GatewayConfig config = make_config(0);
+  config.peers = {{"site1", {make_address(1, 0)}}};
+  ScriptedPeer& viewer =
+      network.connect_peer(network.start_gateway(0, config), {Role::kViewer, "site0", 0, "recorder"});
+  viewer.send_state(Topic::kDataRequest, DataRequest{});
+  const GatewayNode& node = network.start_gateway(1, make_config(1));
+  network.run_for(20s);
+  const auto read_catalog = [&] { return viewer.find_message<DataCatalog>(Topic::kDataCatalog).value(); };
+  EXPECT_TRUE(read_catalog().silent_site_names.empty());
+  network.kill_node(node);
+  for (int step = 0; step < 200 && read_catalog().unreachable_site_names.empty(); ++step) network.run_for(20ms);
+  EXPECT_EQ(read_catalog().silent_site_names, std::vector<std::string>{"site1"});
+}
+
 TEST(DataTrackCatalogTest, APeerWithoutANameIsUnreachableUntilItAnswers) {
   GatewayNetwork network;
   GatewayConfig config = make_config(0);

@@ -276,6 +276,16 @@ TEST_F(TrackCompletenessTest, AnOutageThatTheGatewayListsOnlyAfterTheStopFailsAW
   }
 }
 
+TEST_F(TrackCompletenessTest, AShortListingOfASilentSiteFailsAWildcard) {
+  for (const Names& silent_names : {Names{}, Names{"b"}}) {
+    start_recording({"*/cues"});
+    record_sites(0s, 4s, {"a", "b"}, {});
+    completeness.record_sites(TimePoint(4100ms), Names{"a", "b"}, Names{"b"}, silent_names);
+    record_sites(4200ms, kStopTime, {"a", "b"}, {});
+    EXPECT_EQ(finish_recording().failures.size(), silent_names.size());
+  }
+}
+
 TEST_F(TrackCompletenessTest, ShortOutagesOfASiteAreNotAdded) {
   start_recording({"*/cues"});
   for (const Duration time : {0s, 2s, 4s}) {
