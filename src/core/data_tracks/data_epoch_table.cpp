@@ -10,15 +10,30 @@ namespace {
 
 // Between two updates, the table also holds what the siblings have added.
 constexpr size_t kMaxTableSize = 4 * DataEpochTable::kMaxSiteEpochCount;
+// A subscriber may still request an epoch that has left the catalog. Without the summary, its start would be unknown.
+constexpr Duration kUnlistedRetentionTime = 2 * kDataLogDuration;
+// Longer than a publisher stays admitted after its exit.
+constexpr Duration kAdmissionTimeout = 3s;
 
 }  // namespace
 
-DataEpochTable::Epoch* DataEpochTable::find_or_add_epoch(const Key& key) {
-  return epochs_.size() < kMaxTableSize || epochs_.contains(key) ? &epochs_[key] : nullptr;
+DataEpochTable::Epoch* DataEpochTable::find_or_add_epoch(const Key& key, TimePoint start_time) {
+  if (epochs_.size() >= kMaxTableSize && !epochs_.contains(key)) return nullptr;
+  return &epochs_.try_emplace(key, Epoch{.start_time = start_time}).first->second;
+}
+
+bool DataEpochTable::awaits_admission(TimePoint now, const Epochs::value_type& entry) const {
+  const DataTrackId& track = entry.first.first;
+  const TimePoint start_time = entry.second.start_time;
+  const auto is_running_predecessor = [start_time](const auto& other) {
+    return other.second.is_running && other.second.start_time < start_time;
+  };
+  return now < start_time + kAdmissionTimeout &&
+         std::any_of(epochs_.lower_bound({track, 0}), epochs_.upper_bound({track, UINT32_MAX}), is_running_predecessor);
 }
 
 void DataEpochTable::record_packet(TimePoint now, const DataPacket& packet) {
-  Epoch* epoch = find_or_add_epoch({packet.track, packet.epoch});
+  Epoch* epoch = find_or_add_epoch({packet.track, packet.epoch}, now);
   if (epoch == nullptr) return;
   epoch->summary.add_packet(packet);
   epoch->activity_time = now;
@@ -32,12 +47,12 @@ bool DataEpochTable::merge_entries(TimePoint now, PeerId sibling, std::span<cons
   if (!std::ranges::all_of(entries, is_valid)) return false;
   for (const DataEpochEntry& entry : entries) {
     const auto& [descriptor, last_sequence] = entry.epoch;
-    Epoch* epoch = find_or_add_epoch({descriptor.get_id(), descriptor.epoch});
+    const TimePoint time =
+        entry.end_time ? std::min(context_.transport.to_local_time(sibling, *entry.end_time), now) : now;
+    Epoch* epoch = find_or_add_epoch({descriptor.get_id(), descriptor.epoch}, time);
     if (epoch == nullptr) continue;
     // Each translation of a time differs slightly, so only an entry with news may move activity_time.
     if (epoch->descriptor && last_sequence <= epoch->summary.get_last_sequence()) continue;
-    const TimePoint time =
-        entry.end_time ? std::min(context_.transport.to_local_time(sibling, *entry.end_time), now) : now;
     epoch->descriptor = descriptor;
     epoch->summary.add_hole(last_sequence, entry.last_private_sequence, time);
     epoch->activity_time = std::max(epoch->activity_time, time);
@@ -48,7 +63,7 @@ bool DataEpochTable::merge_entries(TimePoint now, PeerId sibling, std::span<cons
 std::vector<DataEpochEntry> DataEpochTable::list_entries(TimePoint now) const {
   std::vector<DataEpochEntry> entries;
   for (const Epoch& epoch : std::views::values(epochs_)) {
-    if (!epoch.descriptor) continue;
+    if (!epoch.descriptor || !epoch.is_listed) continue;
     // The siblings get the packets of an epoch that is not silent, and its entry stays constant.
     if (now < epoch.activity_time + kIdleReportTimeout) {
       entries.push_back({.epoch = {*epoch.descriptor}});
@@ -64,16 +79,26 @@ std::vector<DataEpochEntry> DataEpochTable::list_entries(TimePoint now) const {
 std::vector<DataEpochTable::Epochs::iterator> DataEpochTable::remove_old_epochs(TimePoint now) {
   std::vector<Epochs::iterator> candidates;
   for (auto entry = epochs_.begin(); entry != epochs_.end(); ++entry) {
-    if (!entry->second.is_running) candidates.push_back(entry);
+    if (awaits_admission(now, *entry)) {
+      entry->second.activity_time = now;  // If it is never admitted, it ends with its predecessor, and follows it.
+    } else if (!entry->second.is_running) {
+      candidates.push_back(entry);
+    }
   }
-  std::ranges::stable_sort(candidates, std::greater(), [](const auto& entry) { return entry->second.activity_time; });
+  std::ranges::stable_sort(candidates, std::greater(), [](const auto& entry) {
+    return std::pair(entry->second.activity_time, entry->second.start_time);
+  });
   std::vector<Epochs::iterator> ended_epochs;
   std::map<DataTrackId, size_t> counts;
+  size_t unlisted_count = 0;
   for (const Epochs::iterator& entry : candidates) {
-    if (now < std::max(entry->second.activity_time, off_air_time_) + kRetentionTime &&
-        ended_epochs.size() < kMaxSiteEpochCount && ++counts[entry->first.first] <= kMaxEndedEpochCount) {
+    Epoch& epoch = entry->second;
+    const TimePoint unlisting_time = std::max(epoch.activity_time, off_air_time_) + kRetentionTime;
+    epoch.is_listed = now < unlisting_time && ended_epochs.size() < kMaxSiteEpochCount &&
+                      ++counts[entry->first.first] <= kMaxEndedEpochCount;
+    if (epoch.is_listed) {
       ended_epochs.push_back(entry);
-    } else {
+    } else if (now >= unlisting_time + kUnlistedRetentionTime || ++unlisted_count > kMaxSiteEpochCount) {
       epochs_.erase(entry);
     }
   }
@@ -83,13 +108,16 @@ std::vector<DataEpochTable::Epochs::iterator> DataEpochTable::remove_old_epochs(
 DataEpochTable::Routes DataEpochTable::update_epochs(TimePoint now,
                                                      std::span<const DataTrackDescriptor> admitted_tracks) {
   if (context_.access->is_off_air(std::nullopt)) off_air_time_ = now;
+  for (const DataTrackDescriptor& descriptor : admitted_tracks) {
+    if (Epoch& epoch = epochs_[{descriptor.get_id(), descriptor.epoch}]; !epoch.is_running) epoch.start_time = now;
+  }
   for (Epoch& epoch : std::views::values(epochs_)) epoch.is_running = false;
   std::map<DataTrackId, DataRoute> routes;
   for (const DataTrackDescriptor& descriptor : admitted_tracks) {
     Epoch& epoch = epochs_[{descriptor.get_id(), descriptor.epoch}];
     epoch.descriptor = descriptor;
     epoch.activity_time = now;
-    epoch.is_running = true;
+    epoch.is_running = epoch.is_listed = true;
     routes[descriptor.get_id()].descriptor = descriptor;
   }
   for (const Epochs::iterator& entry : remove_old_epochs(now)) {

@@ -19,7 +19,7 @@ class DataEpochTable {
  public:
   // How long an ended epoch stays listed. It starts again when the site goes on the air.
   static constexpr Duration kRetentionTime = 10min;
-  // Of all tracks. Past this or kMaxEndedEpochCount, the oldest epoch is removed.
+  // Of all tracks. Past this or kMaxEndedEpochCount, the oldest epoch is unlisted.
   static constexpr size_t kMaxSiteEpochCount = 128;
 
   struct Routes {
@@ -51,13 +51,17 @@ class DataEpochTable {
     std::optional<DataTrackDescriptor> descriptor;  // A sibling's packets may precede it.
     DataSummary summary;
     TimePoint activity_time = kDistantPast;  // Of its newest packet or admission.
+    TimePoint start_time = kDistantPast;     // When it was added, or last began to run.
     bool is_running = false;
+    bool is_listed = true;
   };
   using Epochs = std::map<Key, Epoch>;
 
   // Null for a new epoch while the table is full.
-  Epoch* find_or_add_epoch(const Key& key);
-  // Removes those past a limit, and returns the other ended epochs, the newest first.
+  Epoch* find_or_add_epoch(const Key& key, TimePoint start_time);
+  // Whether a sibling has admitted the epoch, and this gateway still admits its predecessor.
+  [[nodiscard]] bool awaits_admission(TimePoint now, const Epochs::value_type& entry) const;
+  // Unlists those past a limit, removes them later, and returns the listed ended epochs, the newest first.
   std::vector<Epochs::iterator> remove_old_epochs(TimePoint now);
 
   GatewayContext& context_;

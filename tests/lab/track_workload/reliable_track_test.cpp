@@ -297,6 +297,36 @@ TEST_F(ReliableTrackTest, RepairsAPublisherThatContinuesAfterAnotherOneHasRun) {
   EXPECT_EQ(get_deliveries().size(), publisher_->capture_times.size() + second.capture_times.size());
 }
 
+// Each new publisher removes the oldest epoch from the catalog, while a new subscriber's request for it is on its way.
+TEST_F(ReliableTrackTest, ANewSubscriberGetsNothingOfAnEpochThatLeavesTheCatalog) {
+  constexpr Duration kInterval = 200ms;
+  constexpr size_t kPublisherCount = kMaxEndedEpochCount + 16;
+  start_workload(16, {.start_time = 0s, .end_time = kInterval, .format = "0"});
+  for (size_t index = 1; index < kPublisherCount; ++index) {
+    const Duration start_time = kInterval * static_cast<int>(index);
+    workload_->add_publisher(
+        {.start_time = start_time, .end_time = start_time + kInterval, .format = std::to_string(index)});
+  }
+  simulation_->run_until(8s);
+  const SubscriberRecord& subscriber = workload_->add_reliable_subscriber(2);
+  finish_scenario();
+
+  EXPECT_TRUE(subscriber.gaps.empty());
+  EXPECT_GT(subscriber.deliveries.at(workload_->get_track_id(*publisher_)).front().latest_capture_time, 7s);
+}
+
+// The restarted gateway lacks more messages than the subscriber requests at a time, and has all later ones.
+TEST_F(ReliableTrackTest, FetchesTheMessagesOfAnExitedPublisherThatFollowLostOnes) {
+  scenario_.sites[0].gateway_count = 1;
+  isolate_source(2, 16);
+  add_event(6, 1, scenario::GatewayFault{.site_index = 0});
+  start_workload(90, {.end_time = 16s});
+  finish_scenario();
+
+  EXPECT_EQ(get_deliveries().back().sequence, publisher_->capture_times.size());
+  EXPECT_THAT(subscriber_->gaps.at(workload_->get_track_id(*publisher_)), testing::SizeIs(1));
+}
+
 TEST_F(ReliableTrackTest, TheCompleteTimePassesNoCaptureThatIsPublishedLater) {
   start_workload(20, {.messages_per_second = 1, .start_time = 1s, .end_time = 15s, .publish_delay = 280ms});
   finish_scenario();

@@ -1,0 +1,63 @@
+// The order of a track's epochs in the catalog, when the standby admits a publisher before the active gateway does.
+#include <gmock/gmock.h>
+
+#include "core/gateway/gateway_network.h"
+#include "core/wire/data_messages.h"
+
+namespace viewcast::gateway_test {
+namespace {
+
+using testing::ElementsAre;
+
+class DataEpochTableTest : public testing::Test {
+ protected:
+  DataEpochTableTest() {
+    network_.run_for(4s);
+    if (standby_->gateway.is_active()) std::swap(active_, standby_);
+    viewer_ = &network_.connect_peer(*active_, {Role::kViewer, "site0", 0, "wall"});
+    viewer_->send_state(Topic::kDataRequest, DataRequest{.patterns = {{.name = "*"}}});
+  }
+
+  ScriptedPeer& start_publisher(GatewayNode& node, uint32_t epoch) {
+    ScriptedPeer& publisher = network_.connect_peer(node, {Role::kTrack, "site0", 0, "cues"});
+    DataPublication publication{.descriptor = {"site0", "cues", "", 64'000, 10}, .start_time = publisher.get_time()};
+    publication.epoch = epoch;
+    publisher.send_state(Topic::kDataPublication, publication);
+    network_.run_for(200ms);
+    return publisher;
+  }
+
+  // In the order in which a reliable subscriber delivers them.
+  [[nodiscard]] std::vector<uint32_t> list_epochs() const {
+    const DataCatalog catalog = viewer_->find_message<DataCatalog>(Topic::kDataCatalog).value();
+    const DataRoute& route = catalog.routes.empty() ? catalog.ended_routes.at(0) : catalog.routes.at(0);
+    std::vector<uint32_t> epochs;
+    epochs.reserve(route.ended_epochs.size() + 1);
+    for (const EndedDataEpoch& epoch : route.ended_epochs) epochs.push_back(epoch.descriptor.epoch);
+    if (!catalog.routes.empty()) epochs.push_back(route.descriptor.epoch);
+    return epochs;
+  }
+
+  GatewayNetwork network_;
+  GatewayNode* active_ = &network_.start_gateway(0, make_config(0, 0, 2));
+  GatewayNode* standby_ = &network_.start_gateway(0, make_config(0, 1, 2));
+  ScriptedPeer* viewer_ = nullptr;
+};
+
+TEST_F(DataEpochTableTest, AnEpochThatTheStandbyAdmitsFirstNeverPrecedesTheRunningOne) {
+  network_.kill_node(start_publisher(*active_, 1));
+  start_publisher(*standby_, 2);
+  EXPECT_THAT(list_epochs(), ElementsAre(1));
+  start_publisher(*active_, 2);
+  EXPECT_THAT(list_epochs(), ElementsAre(1, 2));
+}
+
+TEST_F(DataEpochTableTest, AnEpochThatOnlyTheStandbyAdmitsFollowsItsPredecessor) {
+  network_.kill_node(start_publisher(*active_, 1));
+  network_.kill_node(start_publisher(*standby_, 2));
+  network_.run_for(4s);
+  EXPECT_THAT(list_epochs(), ElementsAre(1, 2));
+}
+
+}  // namespace
+}  // namespace viewcast::gateway_test
