@@ -40,8 +40,10 @@ function observeMusic(): void {
   };
   globalThis.AudioBufferSourceNode = class extends AudioBufferSourceNode {
     override start(when = 0) {
-      const { contextTime = NaN, performanceTime = NaN } =
-        this.context instanceof AudioContext ? this.context.getOutputTimestamp() : {};
+      // Firefox can deadlock in getOutputTimestamp, whose two times have the same difference as these.
+      const { contextTime = NaN, performanceTime = NaN } = navigator.userAgent.includes("Firefox")
+        ? { contextTime: this.context.currentTime, performanceTime: performance.now() }
+        : (this.context as AudioContext).getOutputTimestamp();
       if (this.buffer?.getChannelData(0).some((sample) => sample > 0.1))
         delaysMs.push(performanceTime + 1000 * (when - contextTime) - playTimeMs());
       super.start(when);

@@ -51,7 +51,8 @@ FileDescriptor open_socket() {
 // `call` is bind or connect.
 int call_with_address(const auto& call, const FileDescriptor& socket, pid_t process_id) {
   sockaddr_un address{.sun_family = AF_UNIX};
-  fmt::format_to(&address.sun_path[1], "viewcast-reload-{}", process_id);  // The first byte of an abstract name is 0.
+  // The first byte of an abstract name is 0.
+  fmt::format("viewcast-reload-{}", process_id).copy(&address.sun_path[1], sizeof(address.sun_path) - 1);
   return call(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address));
 }
 
