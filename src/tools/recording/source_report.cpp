@@ -37,7 +37,9 @@ void SourceReport::add_gap(Gap gap) {
     gaps_.back().end_time = gap.end_time;
   } else {
     if (gaps_.size() > kMaxListedGapCount) {
-      gaps_.pop_back();
+      // A take's verdict uses only the listed gaps.
+      const auto first_failure = std::ranges::find_if(gaps_, [](const Gap& entry) { return entry.kind != GapKind::kWithheld; });
+      gaps_.erase(gaps_.end() - (first_failure == gaps_.end() - 1 ? 2 : 1));
       ++unlisted_gap_count_;
     }
     gaps_.push_back(std::move(gap));

@@ -62,7 +62,7 @@ struct Verdict {
 
 class SourceReport {
  public:
-  // Further gaps are counted, but not listed.
+  // Further gaps are counted, but not listed. The first one that is not withheld is always listed.
   static constexpr size_t kMaxListedGapCount = 100;
 
   // `item_name` is "frame" or "message". Times are stated relative to start_time.

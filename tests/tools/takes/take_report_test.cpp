@@ -79,6 +79,18 @@ TEST(TakeReportTest, WhatARecorderLacksAfterTheStopCueIsNoGap) {
   EXPECT_THAT(list_gaps({part}), IsEmpty());
 }
 
+TEST(TakeReportTest, ALossAmongManyWithheldGapsIsListed) {
+  recording::SourceReport report("frame", kStartTime);
+  for (int index = 0; index < 300; ++index) {
+    const TimePoint time = kStartTime + index * 10ms;
+    report.add_gap({.kind = index == 200 ? GapKind::kLost : GapKind::kWithheld, .start_time = time, .end_time = time});
+  }
+  PartReport part = make_part("lon");
+  part.sources = {report.make_account("lon/0")};
+  EXPECT_THAT(list_gaps({part}), testing::Contains("lon/0: lost from 2.00 to 2.00 s"));
+  EXPECT_EQ(describe_part_problem(part), "gaps in lon/0");
+}
+
 TEST(TakeReportTest, OverlappingPartsOfASiteLeaveNoGap) {
   PartReport second = make_part("lon", 5s, 5s);
   second.part_id = 7;
