@@ -38,7 +38,8 @@ void SourceReport::add_gap(Gap gap) {
   } else {
     if (gaps_.size() > kMaxListedGapCount) {
       // A take's verdict uses only the listed gaps.
-      const auto first_failure = std::ranges::find_if(gaps_, [](const Gap& entry) { return entry.kind != GapKind::kWithheld; });
+      const auto first_failure =
+          std::ranges::find_if(gaps_, [](const Gap& entry) { return entry.kind != GapKind::kWithheld; });
       gaps_.erase(gaps_.end() - (first_failure == gaps_.end() - 1 ? 2 : 1));
       ++unlisted_gap_count_;
     }

@@ -70,9 +70,12 @@ void PartSequence::remove_ended_parts() {
 PartStatus PartSequence::get_status() const {
   PartStatus status = parts_.empty() ? PartStatus() : parts_.back()->get_status();
   if (!take_name_ && parts_.size() > 1 && status.has_ended()) status.phase = PartPhase::kFinishing;
-  if (has_missed_take_end_ && status.problem.empty()) status.problem = "its part ended before the take";
+  const auto add_problem = [&](const std::string& text) {
+    status.problem += (status.problem.empty() ? "" : "; ") + text;
+  };
+  if (has_missed_take_end_) add_problem("its part ended before the take");
   status.is_problem_earlier = status.problem.empty() && !earlier_problems_.empty();
-  for (const std::string& problem : earlier_problems_) status.problem += (status.problem.empty() ? "" : "; ") + problem;
+  std::ranges::for_each(earlier_problems_, add_problem);
   return status;
 }
 
