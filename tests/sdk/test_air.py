@@ -344,6 +344,9 @@ class AirTest(SiteTestCase):
         for setting, expected in [("off", OFF_AIR), ("show", OFF_AIR), ("on", ON_AIR)]:
             self.assertEqual(run_program(EXECUTABLE, "air", setting, "--gateway-file", file).stdout, expected[1])
         self.assertIn("wings", run_program(EXECUTABLE, "status", "--gateway-file", file).stdout)
+        run_program("openssl", *options.split(), cwd=self.site.directory)
+        with self.assertRaisesRegex(AssertionError, "exited with 1(?s:.*)reload the gateway"):
+            run_program(EXECUTABLE, "air", "off", "--gateway-file", file)
         self.url = authority
         self.assertRegex(self.run_air("off")[1], "https:// URL, --token-file, and --ca-file")
 

@@ -14,6 +14,15 @@ void add_names(std::set<std::string>& names, const auto& new_names) {
   }
 }
 
+// Of the last process that had a session, for each gateway index of `site`.
+std::set<uint64_t> list_process_ids(const auto& gateways, SiteId site) {
+  std::set<uint64_t> ids;
+  if (const auto entries = gateways.find(site); entries != gateways.end()) {
+    for (const auto& entry : std::views::values(entries->second)) ids.insert(entry.process_id);
+  }
+  return ids;
+}
+
 }  // namespace
 
 void ContactMonitor::add_gateway(PeerId peer) {
@@ -61,9 +70,12 @@ void ContactMonitor::merge_process(SiteId site, const ProcessEntry& update) {
   if (update.address) entry.address = update.address;
   const bool has_report_changed = entry.is_replaced && (!old_entry.is_replaced || entry.process != old_entry.process);
   if (entries.size() > PreviousProcess::kMaxCountPerSite) {
-    // Every gateway discards in the same order, so their records converge.
-    const auto discarded = std::ranges::min_element(entries, {}, [](const auto& element) {
-      return std::pair(element.second.is_replaced, !element.second.process.is_stopped);
+    // Every gateway discards the replaced processes in the same order, so their records converge. The announced stop
+    // of an index's current process is needed when the next process appears, so it outlasts the older stops.
+    const std::set<uint64_t> current_ids = list_process_ids(gateways_, site);
+    const auto discarded = std::ranges::min_element(entries, {}, [&](const auto& element) {
+      const auto& [id, record] = element;
+      return std::tuple(!record.process.is_stopped, current_ids.contains(id), record.is_replaced);
     });
     if (entries.extract(discarded).key() == update.process.id) return;
   }
@@ -90,10 +102,8 @@ std::vector<PreviousProcess> ContactMonitor::list_replaced_processes(SiteId site
 
 // A process whose own address has changed, as behind a NAT, is this one or a sibling, and confirms commands as such.
 std::vector<PreviousProcess> ContactMonitor::list_unreachable_processes() const {
-  std::set<uint64_t> current_ids{own_report_.process_id};
-  if (const auto siblings = gateways_.find(context_.site); siblings != gateways_.end()) {
-    for (const GatewayEntry& entry : std::views::values(siblings->second)) current_ids.insert(entry.process_id);
-  }
+  std::set<uint64_t> current_ids = list_process_ids(gateways_, context_.site);
+  current_ids.insert(own_report_.process_id);
   std::vector<PreviousProcess> processes = list_replaced_processes(context_.site);
   std::erase_if(processes,
                 [&](const PreviousProcess& process) { return process.is_stopped || current_ids.contains(process.id); });

@@ -12,7 +12,10 @@ constexpr const char* kInstalledGatewayFile = "/etc/viewcast/gateway.toml";
 StatusQuery read_gateway_file(const std::filesystem::path& path) {
   const GatewayFile file = load_gateway_file(path);
   if (!file.http) throw InputError(fmt::format("{} has no [http] table", path.string()));
-  return make_local_query(*file.http, file.gateway.gateway_index);
+  StatusQuery query = make_local_query(*file.http, file.gateway.gateway_index);
+  query.advice =
+      fmt::format(". If the certificate or token of {} has changed, reload the gateway first", path.string());
+  return query;
 }
 
 // Only root and the service's group may read the file, and the default listener needs nothing from it.

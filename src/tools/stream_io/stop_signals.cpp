@@ -3,6 +3,7 @@
 #include <semaphore.h>
 
 #include <atomic>
+#include <cstdlib>
 #include <mutex>
 #include <thread>
 
@@ -26,7 +27,14 @@ void close_clients_after_signal() {
   SocketHost::stop_all_threads();
   const int signal_number = received_signal_number;
   std::signal(signal_number, SIG_DFL);
-  kill(getpid(), signal_number);
+  sigset_t signal_set;
+  sigemptyset(&signal_set);
+  sigaddset(&signal_set, signal_number);
+  pthread_sigmask(SIG_UNBLOCK, &signal_set, nullptr);
+  std::raise(signal_number);
+  // The kernel discards the signal for process 1 of a container. A shell reports a signal with the same exit code.
+  constexpr int kSignalExitCodeBase = 128;
+  std::_Exit(kSignalExitCodeBase + signal_number);
 }
 
 void install_handlers() {

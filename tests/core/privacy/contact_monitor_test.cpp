@@ -212,6 +212,20 @@ TEST_F(ContactTest, AnOffNeedsNoProcessThatHasAnnouncedItsStop) {
   EXPECT_EQ(run_off_command(sibling, {&start_gateway(0, 2, 5)}), AirOutcome::kConfirmed);
 }
 
+TEST_F(ContactTest, AnAnnouncedStopCountsAfterMoreProcessesThanASiteHasRecords) {
+  GatewayNode* gateway = &start_gateway(0, 1);
+  for (size_t address_index = 1; address_index <= PreviousProcess::kMaxCountPerSite + 8; ++address_index) {
+    gateway->gateway.request_stop(gateway->get_time());
+    network_.run_for(5s);
+    network_.kill_node(*gateway);
+    gateway = &start_gateway(0, 1, address_index);
+    ASSERT_EQ(run_off_command(*gateway), AirOutcome::kConfirmed) << address_index;
+  }
+  cut_addresses_ = {gateway->address};
+  EXPECT_EQ(run_off_command(start_gateway(0, 1)), AirOutcome::kSourcesMissing);
+  EXPECT_THAT(confirmation_.replaced_indexes, ElementsAre(0));
+}
+
 TEST_F(ContactTest, AReplacementNamesASourceThatOnlyThePreviousProcessKnew) {
   expected_cameras_.clear();
   start_clients(start_gateway(0, 1), 1);
