@@ -180,6 +180,18 @@ class SourceTest(unittest.TestCase):
             self.assertEqual("moves in 4 of the 12 images" in result.stderr, moving_count > 0, result.stderr)
             self.assertEqual("warning" in result.stderr, moving_count > 0, result.stderr)
 
+    def test_a_room_is_learned_from_a_fifo_whose_writer_ends_early(self):
+        os.mkfifo(self.studio.directory / "frames")
+        self.studio.write_rig('pipe = "frames"')
+        capture = self.studio.start_process(EXECUTABLE, "capture", "rig.toml", "--learn-room")
+        with (self.studio.directory / "frames").open("wb") as fifo:
+            start_time_us = time.monotonic_ns() // 1000 - 2_000_000
+            for index in range(60):
+                fifo.write(format_frame(capture_time_us=start_time_us + index * 33_333))
+        self.assertEqual(capture.process.wait(TIMEOUT_S), 0, capture.read_log())
+        self.assertIn("warning: the camera stopped early", capture.read_log())
+        self.assertIn("stored 30 images", capture.read_log())
+
     def test_an_empty_room_is_published_without_points_and_another_resolution_only_pauses_it(self):
         self.studio.write_rig(WRITER_SOURCE)
         self.studio.run_command("capture", "rig.toml", "--learn-room")

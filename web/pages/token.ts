@@ -1,5 +1,6 @@
-/** Takes "#token=TOKEN" out of the address bar, and keeps it for the pages of this tab. */
-export function loadToken(): string | undefined {
+let pageToken: { value: string | undefined } | undefined;
+
+function readToken(): string | undefined {
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
   if (token !== null) {
     sessionStorage.setItem("token", token);
@@ -8,11 +9,20 @@ export function loadToken(): string | undefined {
   return sessionStorage.getItem("token") ?? undefined;
 }
 
+/**
+ * Takes "#token=TOKEN" out of the address bar, and keeps it for the pages of this tab. A later token needs a reload,
+ * because the servers that this page knows may have been removed since it got its own.
+ */
+export function loadToken(): string | undefined {
+  return (pageToken ??= { value: readToken() }).value;
+}
+
 /** Lets a wall display's saved address work in a new tab, and after a restart. Other pages never read this copy. */
 export function keepTokenOnDevice(): void {
   const key = `wall-token ${location.pathname}`;
   const token = loadToken() ?? localStorage.getItem(key);
   if (token === null) return;
+  pageToken = { value: token };
   localStorage.setItem(key, token);
   sessionStorage.setItem("token", token);
 }

@@ -229,6 +229,8 @@ void describe("a public show", () => {
           super.postMessage(message, transfer as Transferable[]);
         }
       };
+      // The test then reloads the page itself, as late as a slow server would.
+      addEventListener("hashchange", (event) => event.stopImmediatePropagation());
     });
     await page.goto((createTicket()[1] ?? "").replace("/#", "/?panels=details#"));
     await waitForPicture(page, 0);
@@ -236,6 +238,11 @@ void describe("a public show", () => {
     await waitForPicture(page, 0);
     assert.deepEqual(await readRequestedUrls(page), [`${urls[0]}/`, urls[0], urls[1]]);
     await page.goto((createTicket()[1] ?? "").replace("/#", "/?panels=details&streams=9#"));
+    await waitForPicture(page, 0);
+    assert.deepEqual(await readRequestedUrls(page), [`${urls[0]}/`]);
+    await page.evaluate((hash) => (location.hash = hash), new URL(createTicket()[1] ?? "").hash);
+    await page.waitForTimeout(1000); // The old page gets several status reports.
+    await page.reload();
     await waitForPicture(page, 0);
     assert.deepEqual(await readRequestedUrls(page), [`${urls[0]}/`]);
     await page.close();

@@ -55,8 +55,12 @@ std::vector<Frames> record_frames(const RigFile& rig, Duration min_interval, siz
       is_complete[index] = sampler.is_complete();
       if (is_rig_complete()) break;
     }
-    // Standard input may end before the sample is complete.
-    if (!stop_token.stop_requested()) is_complete[index] = sampler.is_full();
+    // Standard input or the writer of a FIFO may end before the sample is complete.
+    is_complete[index] = sampler.is_full();
+    if (sampler.is_full() && !sampler.is_complete()) {
+      write_log_line("{}: warning: the camera stopped early, so a person who crossed the room may be part of it",
+                     camera.name);
+    }
     recordings[index] = sampler.take_frames();
   };
   TaskGroup tasks;

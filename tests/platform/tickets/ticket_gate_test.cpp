@@ -155,6 +155,19 @@ TEST_F(TicketGateTest, ATicketThatKeepsChangingViewersAdmitsNoFurtherOneForAWhil
   EXPECT_NE(gate_.admit_spectator(time, token), nullptr);
 }
 
+TEST_F(TicketGateTest, ClosingEverySessionGivesNoNewOverlap) {
+  const sys_seconds time = kNow + kSessionOverlap;
+  {
+    const auto first = start_session(ticket_);
+    const auto second = start_session(ticket_);
+    ASSERT_FALSE(is_valid(*first, time));
+  }
+  const auto first = start_session(ticket_, time);
+  const auto second = start_session(ticket_, time);
+  EXPECT_FALSE(is_valid(*first, time));
+  EXPECT_TRUE(is_valid(*second, time));
+}
+
 TEST_F(TicketGateTest, ShortSessionsCannotExceedTwiceTheLimit) {
   const auto first = start_session(ticket_);
   const auto second = start_session(ticket_);
