@@ -6,5 +6,9 @@
   got depth corrections of 1.085 and 0.922.
 - **Cause.** The depth corrections absorb the changed distance. Nothing bounds them, the marker residual compares only
   the markers' centres and not their sizes, and a missing surface residual passes.
-- **Open.**
-- **Test.** `calibration_absorbs_moved_marker`.
+- **Fix.** `solve_rig` bounds the corrections, and compares the size and orientation of each camera's markers with the
+  other cameras' sightings. The second check also finds a marker that moved sideways, which rotated a camera, and a camera
+  with tripled depths and one marker. Its limit is 0.05. The largest value in 33 rendered rigs of two cameras, three
+  markers and factory errors was 0.022. With only two shared markers 1 m apart, a move of up to 3 to 5 cm still passes.
+- **Test.** `calibration_absorbs_moved_marker`, and
+  `RigSolverTest.RejectsAChangeThatTheSharedMarkersCentersDoNotShow`.

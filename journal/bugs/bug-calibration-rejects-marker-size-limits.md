@@ -5,5 +5,5 @@
   it found all.
 - **Cause.** `is_square` requires all six measured lengths to be strictly within the documented range, without a margin
   for their errors.
-- **Open.**
+- **Fix.** The range applies to the mean of the six lengths, with a margin of 15%.
 - **Test.** `calibration_rejects_marker_size_limits`.

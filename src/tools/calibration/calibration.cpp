@@ -19,6 +19,7 @@ using Eigen::Vector3d;
 
 constexpr double kRadiansPerDegree = std::numbers::pi / 180;
 constexpr double kMaxAimErrorDegrees = 45;
+constexpr double kMaxTiltSine = 0.1;
 constexpr double kMinDistanceMeters = 0.2;
 constexpr double kMaxDistanceMeters = 100;
 constexpr double kMaxCoordinateMeters = 100'000;
@@ -61,6 +62,7 @@ class RigPlacer {
       camera.rotation = rotation * camera.rotation;
     }
     check_aim();
+    if (!options_.up && up != rig_.up) check_heights();
     ImportedRig result{.format_name = rig_.format_name, .warnings = warnings_};
     for (uint16_t index = 0; const RigCamera& camera : rig_.cameras) {
       result.cameras.push_back(make_layout(camera, index++));
@@ -113,10 +115,33 @@ class RigPlacer {
                     radius));
   }
 
+  // The variance of the optical axes' components along `direction`.
+  [[nodiscard]] double compute_axis_variance(const Vector3d& direction) const {
+    Eigen::ArrayXd components(rig_.cameras.size());
+    for (Eigen::Index index = 0; const RigCamera& camera : rig_.cameras)
+      components[index++] = camera.rotation.col(2).dot(direction);
+    return (components - components.mean()).square().mean();
+  }
+
+  // Whether the cameras are mounted in portrait or landscape in the format's axes. An arc of portrait cameras is also a
+  // column of upright ones around `mean_up`, so this assumes that a rig is wider than it is high.
+  [[nodiscard]] bool is_portrait_rig(const Vector3d& mean_up) const {
+    constexpr double kMinPitchCosine = 0.7;
+    const auto camera_count = static_cast<double>(rig_.cameras.size());
+    double mean_roll_sine = 0;
+    double mean_pitch_cosine = 0;
+    for (const RigCamera& camera : rig_.cameras) {
+      const Eigen::Vector2d image_up = camera.rotation.leftCols<2>().transpose() * rig_.up;
+      mean_roll_sine += image_up.cwiseAbs().minCoeff() / camera_count;
+      mean_pitch_cosine += image_up.norm() / camera_count;
+    }
+    return mean_roll_sine < kMaxTiltSine && mean_pitch_cosine > kMinPitchCosine &&
+           mean_up.dot(rig_.up) > -2 * kMaxTiltSine && compute_axis_variance(rig_.up) < compute_axis_variance(mean_up);
+  }
+
   // Structure from motion leaves the world's axes arbitrary. Upright cameras have their X axes level, and the rolls
   // of hand-held ones cancel.
   Vector3d find_up_direction() {
-    constexpr double kMaxTiltSine = 0.1;
     if (options_.up) return Vector3d(options_.up->data()).normalized();
     if (rig_.is_registered_to_floor) return rig_.up;
     const auto camera_count = static_cast<double>(rig_.cameras.size());
@@ -130,11 +155,23 @@ class RigPlacer {
     if (tilt_sine < kMaxTiltSine && mean_up.dot(rig_.up) > 0) return rig_.up;
     if (mean_up.norm() < 0.5) reject_file("has cameras that agree on no up direction; pass --up X Y Z");
     mean_up.normalize();
+    if (is_portrait_rig(mean_up)) return rig_.up;
     warnings_.push_back(
         fmt::format("{}: the cameras are not upright in the format's axes; using their mean up direction, --up {:.3f} "
                     "{:.3f} {:.3f}",
                     file_name_, mean_up.x(), mean_up.y(), mean_up.z()));
     return mean_up;
+  }
+
+  // An estimated up direction that puts a camera below the floor is wrong.
+  void check_heights() const {
+    constexpr double kMinHeightMeters = -0.2;
+    for (size_t index = 0; index < rig_.cameras.size(); ++index) {
+      const double height = rig_.cameras[index].position.y();
+      if (height >= kMinHeightMeters) continue;
+      reject_file(fmt::format("puts camera {} at {:.3g} m below the floor if the cameras are upright; pass --up X Y Z",
+                              index, -height));
+    }
   }
 
   // Requires positions in metres from the centre of the stage floor.

@@ -16,6 +16,7 @@ constexpr double kMaxMarkerDistanceMeters = 7;
 constexpr double kPixelSizeMeters = 0.005;  // Of the image from above.
 constexpr double kMinMarkerSideMeters = 0.1;
 constexpr double kMaxMarkerSideMeters = 1;
+constexpr double kMaxSideErrorFactor = 1.15;  // Between the printed side and the mean of the measured ones.
 
 bool is_on_plane(const Surfel& surfel, const Plane& plane) {
   return plane.absDistance(surfel.point) < 0.005 + (2 * estimate_depth_error_meters(surfel.point.z())) &&
@@ -101,8 +102,8 @@ bool is_square(const MarkerCorners& corners) {
     sides[corner] = (corners.col(corner) - corners.col((corner + 1) % 4)).norm();
   for (int corner = 0; corner < 2; ++corner)
     sides[4 + corner] = (corners.col(corner) - corners.col(corner + 2)).norm() / std::numbers::sqrt2;
-  return sides.minCoeff() > kMinMarkerSideMeters && sides.maxCoeff() < kMaxMarkerSideMeters &&
-         sides.maxCoeff() < 1.25 * sides.minCoeff();
+  return sides.mean() > kMinMarkerSideMeters / kMaxSideErrorFactor &&
+         sides.mean() < kMaxMarkerSideMeters * kMaxSideErrorFactor && sides.maxCoeff() < 1.25 * sides.minCoeff();
 }
 
 // A marker is also square on a plane that is parallel to the floor. Black ink may have no readings, so this also tests

@@ -23,6 +23,13 @@ constexpr double kDirectionErrorRadians = 0.00025;  // About a quarter of a pixe
 constexpr double kDepthScaleDeviation = 0.02;
 // The error of a measured depth correction. A sensor's depths are also warped, and only the floor is measured.
 constexpr double kCorrectionDeviation = 0.0015;
+// Limits of a depth correction's logarithm, relative to the median of all cameras.
+constexpr double kMaxInlierScaleError = kDepthScaleDeviation;
+constexpr double kMaxScaleError = 3 * kDepthScaleDeviation;
+// Between the two middle corrections of an even number of cameras, where no majority decides the common scale.
+constexpr double kMaxMedianScaleGap = 0.03;
+// In radians of rotation, and as the logarithm of a ratio of sizes.
+constexpr double kMaxShapeError = 0.05;
 constexpr double kMinNormalCosine = 0.85;
 constexpr double kMinAxisLengthMeters = 0.3;
 constexpr double kStageRadiusMeters = 2.5;  // For the surface residual.
@@ -259,6 +266,64 @@ void refine_poses(std::vector<Camera>& cameras, MarkerCenters& centers, double l
   for (auto& [index, center] : centers) center = to_motion(changes.col(cameras.size() + index).head<6>()) * center;
 }
 
+// The prior keeps the corrections' mean at 1, which spreads one camera's wrong depth scale over all cameras. This
+// excludes such outliers from the mean. Throws InputError if the corrections exceed the errors of working sensors.
+void normalize_common_scale(std::vector<Camera>& cameras, MarkerCenters& centers) {
+  std::vector<double> log_scales;
+  log_scales.reserve(cameras.size());
+  for (const Camera& camera : cameras) log_scales.push_back(std::log(camera.get_depth_correction()));
+  const double median = compute_median(log_scales);
+  const Eigen::ArrayXd errors = Eigen::ArrayXd::Map(log_scales.data(), std::ssize(log_scales)) - median;
+  Eigen::Index worst = 0;
+  if (errors.abs().maxCoeff(&worst) > kMaxScaleError || errors.abs().minCoeff() > kMaxMedianScaleGap / 2) {
+    Eigen::Index opposite = 0;
+    const double difference = (errors - errors[worst]).abs().maxCoeff(&opposite);
+    throw InputError(fmt::format(
+        "the distances that camera {} measures differ by {:.1f}% from those of camera {}; check the depth unit of "
+        "both, and that no marker moved between the snapshots",
+        cameras[worst].index, 100 * std::expm1(difference), cameras[opposite].index));
+  }
+  const Eigen::ArrayXd inlier_weights = (errors.abs() <= kMaxInlierScaleError).cast<double>();
+  const double factor = std::exp(errors.mean() - ((errors * inlier_weights).sum() / inlier_weights.sum()));
+  for (Camera& camera : cameras) camera.pose.prescale(factor);
+  for (auto& [index, center] : centers) center *= factor;
+}
+
+// The median rotation and scaling from the camera's sightings of markers to the other cameras' sightings of them.
+double measure_shape_error(std::span<const Camera> cameras, const Camera& camera) {
+  std::array<std::vector<double>, 4> components;  // The rotation vector, and the logarithm of the scale.
+  for (const Camera& other : cameras) {
+    for (const auto& [index, corners] : camera.view->markers) {
+      if (&other == &camera || !other.view->markers.contains(index)) continue;
+      const MarkerCorners source = camera.pose * corners;
+      const MarkerCorners target = other.pose * other.view->markers.at(index);
+      const Eigen::Matrix3d similarity = Eigen::umeyama(source, target).topLeftCorner<3, 3>();
+      const double scale = similarity.col(0).norm();
+      const Eigen::AngleAxisd rotation(similarity / scale);
+      for (int axis = 0; axis < 3; ++axis) components[axis].push_back(rotation.angle() * rotation.axis()[axis]);
+      components[3].push_back(std::log(scale));
+    }
+  }
+  if (components[0].empty()) return 0;
+  double squared_sum = 0;
+  for (const std::vector<double>& values : components) squared_sum += std::pow(compute_median(values), 2);
+  return std::sqrt(squared_sum);
+}
+
+// A pose with a free scale fits the centres of any two markers, even if one has moved. Their shapes then disagree.
+void check_marker_shapes(std::span<const Camera> cameras) {
+  std::vector<int> failed_indices;
+  for (const Camera& camera : cameras) {
+    if (measure_shape_error(cameras, camera) > kMaxShapeError) failed_indices.push_back(camera.index);
+  }
+  if (failed_indices.empty()) return;
+  std::ranges::sort(failed_indices);
+  throw InputError(
+      fmt::format("the markers of camera {} differ in size or orientation from the other cameras' views of them; check "
+                  "that no marker moved between the snapshots, and each camera's depth unit",
+                  fmt::join(failed_indices, ", ")));
+}
+
 // The James-Stein estimator: corrections that vary no more than their own error would make good sensors worse.
 void shrink_corrections(std::vector<Camera>& cameras) {
   double squared_sum = 0;
@@ -319,9 +384,11 @@ std::map<int, CameraSolution> solve_rig(const std::map<int, CameraView>& views) 
   }
   for (int remaining = kSurfaceIterationCount - 1; remaining >= 0; --remaining)
     refine_poses(cameras, centers, kFinalScale * std::pow(1.2, std::max(remaining - 5, 0)), Corrections::kFree);
+  normalize_common_scale(cameras, centers);
   shrink_corrections(cameras);
   for (int iteration = 0; iteration < kFinalIterationCount; ++iteration)
     refine_poses(cameras, centers, kFinalScale, Corrections::kFixed);
+  check_marker_shapes(cameras);
   move_to_studio_coordinates(cameras, centers);
   std::map<int, CameraSolution> solutions;
   for (const Camera& camera : cameras) solutions.emplace(camera.index, measure_residuals(cameras, camera));

@@ -5,7 +5,8 @@
 //    sightings of a marker's corner. Later steps add a bundle adjustment of the markers' centres, and the
 //    point-to-plane distances between overlapping surfaces. The loss is robust, and its scale shrinks to the sensors'
 //    expected error.
-// 3. The scales are reduced to what exceeds their own error, and a few steps fit the poses to them.
+// 3. The cameras whose scales agree set the common scale. The scales are reduced to what exceeds their own error, and a
+//    few steps fit the poses to them.
 // 4. The result is moved so that the floor is level, marker 0 is the origin and marker 1 is on the +Z axis.
 #pragma once
 
@@ -22,7 +23,8 @@ struct CameraSolution {
   std::optional<double> surface_residual_meters;
 };
 
-// Both maps are by camera index. Throws InputError, naming the cameras or markers, if the markers do not suffice.
+// Both maps are by camera index. Throws InputError, naming the cameras or markers, if the markers do not suffice,
+// or if the cameras disagree on distances or on the markers' shapes.
 std::map<int, CameraSolution> solve_rig(const std::map<int, CameraView>& views);
 
 }  // namespace viewcast::capture

@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 
+#include <Eigen/Geometry>
 #include <nlohmann/json.hpp>
 #include <numbers>
 
@@ -169,6 +170,47 @@ TEST(CalibrationTest, RollsThatCancelKeepTheFormatsUpDirectionWithoutAWarning) {
       import_json({{"frames", frames}}, {.fov_degrees = std::array{90.0, 90.0}, .radius_meters = 3});
   EXPECT_THAT(rig.warnings, IsEmpty());
   EXPECT_THAT(rig.cameras[0].position, is_near({3, 1, 0}));
+}
+
+// Five cameras on an arc of 120 degrees around +Z, of which the first `portrait_count` are in portrait. They are
+// 2.5 m from their focus, and `height_meters` above it.
+json make_arc(int portrait_count, double height_meters, const Eigen::AngleAxisd& world_rotation) {
+  json frames;
+  for (int index = 0; index < 5; ++index) {
+    const double azimuth = (index - 2) * std::numbers::pi / 6;
+    const Eigen::Vector3d position(2.5 * std::cos(azimuth), 2.5 * std::sin(azimuth), height_meters);
+    const Eigen::Vector3d right(-std::sin(azimuth), std::cos(azimuth), 0);
+    Eigen::Isometry3d pose(Eigen::Translation3d{position});
+    pose.linear() << right, position.normalized().cross(right), position.normalized();
+    if (index < portrait_count) pose.rotate(Eigen::AngleAxisd(std::numbers::pi / 2, Eigen::Vector3d::UnitZ()));
+    pose.prerotate(world_rotation);
+    for (int row = 0; row < 3; ++row)
+      frames[index]["transform_matrix"][row] = {pose(row, 0), pose(row, 1), pose(row, 2), pose(row, 3)};
+  }
+  return {{"frames", frames}, {"w", 640}, {"h", 480}, {"fl_x", 500}, {"fl_y", 500}};
+}
+
+void expect_heights(const json& document, double height_meters) {
+  for (const CameraLayout& camera : import_json(document, {.meters_per_unit = 1}).cameras)
+    EXPECT_NEAR(camera.position[1], height_meters, 1e-3);
+}
+
+TEST(CalibrationTest, PortraitCamerasKeepTheFormatsUpDirection) {
+  for (const int portrait_count : {2, 5}) {
+    for (const double height_meters : {0.0, 1.0})
+      expect_heights(make_arc(portrait_count, height_meters, Eigen::AngleAxisd::Identity()), 1 + height_meters);
+  }
+}
+
+TEST(CalibrationTest, UprightCamerasInOtherAxesAreNotTakenForPortraitCameras) {
+  for (const int axis : {0, 1}) {
+    for (const double turns : {0.25, 0.5, 0.75})
+      expect_heights(make_arc(0, 0, {turns * 2 * std::numbers::pi, Eigen::Vector3d::Unit(axis)}), 1);
+  }
+}
+
+TEST(CalibrationTest, EstimatedUpDirectionThatPutsACameraBelowTheFloorIsAnError) {
+  expect_error(make_arc(5, 0, {1, Eigen::Vector3d::UnitY()}), {.meters_per_unit = 1}, "below the floor");
 }
 
 TEST(CalibrationTest, XmlIsRejectedByName) {

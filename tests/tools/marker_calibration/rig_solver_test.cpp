@@ -56,6 +56,39 @@ TEST(RigSolverTest, FindsThePosesAndReportsWhatIsWrongWithTheMarkers) {
   expect_error(changed_views, "no camera found marker 1");
 }
 
+TEST(RigSolverTest, OneCamerasDepthScaleErrorDoesNotMoveTheOthers) {
+  RenderedRig rig({.seed = 1, .sensor_kind = SensorKind::kTimeOfFlight, .camera_count = 3});
+  std::map<int, CameraView> views = render_views(rig);
+  const auto set_depth_scale = [&](double depth_scale) {
+    rig.cameras[0].depth_scale = depth_scale;
+    views.at(0) = CameraView(average_frames(rig.render_frames(0, 8, 1)));
+  };
+  set_depth_scale(1.045);
+  for (const auto& [index, solution] : solve_rig(views)) EXPECT_LT(rig.measure_error_meters(index, solution), 0.01);
+  // Nothing shows which of two cameras is right.
+  expect_error({{0, views.at(0)}, {1, views.at(1)}}, "depth unit");
+
+  set_depth_scale(1.25);
+  expect_error(views, "the distances that camera 0 measures differ");
+}
+
+TEST(RigSolverTest, RejectsAChangeThatTheSharedMarkersCentersDoNotShow) {
+  RenderedRig rig({.seed = 1, .sensor_kind = SensorKind::kTimeOfFlight, .camera_count = 2, .marker_count = 2});
+  const std::map<int, CameraView> views = render_views(rig);
+  EXPECT_EQ(solve_rig(views).size(), 2);
+  for (const Eigen::Vector3d& offset : {Eigen::Vector3d(0, 0, 0.2), Eigen::Vector3d(0.1, 0, 0)}) {
+    std::map<int, CameraView> changed_views = views;
+    changed_views.at(1).markers.at(1).colwise() += rig.cameras[1].pose.linear().transpose() * offset;
+    expect_error(changed_views, "no marker moved");
+  }
+
+  // A camera with three times its depths finds only one marker.
+  std::map<int, CameraView> changed_views = views;
+  changed_views.at(1).markers.erase(1);
+  changed_views.at(1).markers.at(0) *= 3;
+  expect_error(changed_views, "depth unit");
+}
+
 TEST(RigSolverTest, FindsNoMarkerInAMirrorImageOrOnAnEmptyFloor) {
   RenderedRig empty_rig({.seed = 2, .sensor_kind = SensorKind::kStructuredLight, .camera_count = 1, .marker_count = 0});
   EXPECT_TRUE(render_views(empty_rig).at(0).markers.empty());

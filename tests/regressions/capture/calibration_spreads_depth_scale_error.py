@@ -31,4 +31,4 @@ def check_depth_scale_error():
     return max(errors_mm) <= 30, expected, f"exit code 0 and errors of {errors_mm} mm: {result.stdout}"
 
 
-run_case(check_depth_scale_error, expected_failure="deterministic")
+run_case(check_depth_scale_error)

@@ -31,4 +31,4 @@ def check_camera_heights():
     return set(heights_m) == {1}, expected, f"exit code 0 and heights of {heights_m} m: {result.stderr}"
 
 
-run_case(check_camera_heights, expected_failure="deterministic")
+run_case(check_camera_heights)

@@ -22,4 +22,4 @@ def check_marker_sizes():
     return marker_lists == ["[0, 1, 2]"] * 2, f"the markers [0, 1, 2] with sides of {sides_m} m", marker_lists
 
 
-run_case(check_marker_sizes, expected_failure="deterministic")
+run_case(check_marker_sizes)

@@ -37,4 +37,4 @@ def check_moved_marker():
     return max(errors_mm) <= 30, expected, f"exit code 0 and errors of {errors_mm} mm: {result.stdout}"
 
 
-run_case(check_moved_marker, expected_failure="deterministic")
+run_case(check_moved_marker)
