@@ -26,4 +26,5 @@ In the simulator, a voice of 25 messages a second catches up with 30 s in 4 s ov
 with 5% loss. The likely limit there is the subscriber's window of 2 s, which a lost repair holds for one retry. That is unchanged.
 
 **Late messages.** Giving a waiting OSC cue the time of its publication would have kept it timely, but the music player and the
-air state need its true arrival. The rate limiter instead charges a late message from its capture time on.
+air state need its true arrival. The rate limiter instead charges a late message from its capture time on. Beyond
+that, late messages enter the log only as fast as repairs can empty it.

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <ranges>
 #include <utility>
 
@@ -19,6 +20,11 @@ constexpr size_t kMaxBurstPacketCount = 32;
 constexpr Duration kBurstInterval = 1ms;
 // From a message to the first idle report.
 constexpr Duration kIdleReportDelay = 250ms;
+// Late messages travel only as repairs, for which a DataHop has this multiple of the wire rate, and this minimum.
+constexpr double kRepairRateFactor = 2;
+constexpr BitRate kMinRepairRate = BitRate::from_mbps(0.45);
+// The history holds kDataLogDuration of messages at this rate.
+constexpr BitRate kMaxRepairRate = BitRate::from_bps(kMaxDataBitsPerSecond);
 
 }  // namespace
 
@@ -58,10 +64,16 @@ void TrackPublisher::receive_grant(PeerId gateway, ByteSpan value) {
   if (!grant || grant->deadline <= 0us || grant->deadline > 1min) return;
   retention_time_ = grant->deadline;
   for (auto& [number, packet] : sent_packets_) {
-    if (!grant->receipt.has_number(number)) continue;
-    packet.unacknowledged_sequence = 0;
-    undelivered_packets_.erase(number);
+    if (grant->receipt.has_number(number)) packet.unacknowledged_sequence = 0;
   }
+  // A receipt may arrive after the packet's deadline. A full one has forgotten the gaps below its first.
+  const DataReceipt& receipt = grant->receipt;
+  const uint64_t min_number = receipt.gaps.size() < DataReceipt::kMaxGapCount ? 0 : receipt.gaps.front().first_number;
+  std::erase_if(undelivered_packets_, [&](const auto& entry) {
+    const uint64_t number = entry.first;
+    return entry.second.is_sent && (number >= min_number || sent_packets_.contains(number)) &&
+           receipt.has_number(number);
+  });
   gateways_[gateway].grant = std::move(*grant);
 }
 
@@ -74,6 +86,9 @@ void TrackPublisher::receive_repair_request(TimePoint now, PeerId gateway, ByteS
       // A message that was published without a gateway has no stamp yet.
       if (packet->site_stamp.clock_id == 0) stamp_packet(now, *packet);
       undelivered_packets_.erase(packet->packet_number);
+      // The history keeps the rest of a backlog that is being fetched.
+      const auto next_packet = undelivered_packets_.upper_bound(packet->packet_number);
+      if (next_packet != undelivered_packets_.end()) next_packet->second.expiry_time = now + kDataLogDuration;
     }
     transport_.send_event(now, gateway, Topic::kDataRepair, encode_message(repair), /*is_redundant=*/false);
   }
@@ -95,12 +110,24 @@ const DataGrant* TrackPublisher::find_grant(PeerId gateway) const {
   return entry == gateways_.end() ? nullptr : &entry->second.grant;
 }
 
+bool TrackPublisher::charge_late_message(TimePoint now, TimePoint capture_time, size_t payload_size) {
+  const DataTrackDescriptor& descriptor = publication_.descriptor;
+  // What a stalled source delivers too late uses the rate of the stall, so that it delays no timely message.
+  const bool is_within_rate = rate_limiter_.charge_message(now, descriptor, payload_size, now - capture_time);
+  if (!is_within_rate && repair_bucket_.get_backlog(now) > kMaxDataBurst) return false;
+  const BitRate repair_rate =
+      std::clamp(descriptor.get_wire_rate() * kRepairRateFactor, kMinRepairRate, kMaxRepairRate);
+  const size_t wire_size = get_data_wire_size(descriptor.name, payload_size);
+  repair_bucket_.add_cost(now, repair_rate.get_transfer_time(static_cast<double>(wire_size)));
+  return true;
+}
+
 std::optional<std::string> TrackPublisher::queue_message(TimePoint now, ByteSpan payload, TimePoint capture_time,
                                                          Duration capture_error, bool is_private) {
   const DataTrackDescriptor& descriptor = publication_.descriptor;
-  // What a stalled source delivers too late uses the rate of the stall, so that it delays no timely message.
   const bool is_late = now > capture_time + retention_time_;
-  if (!rate_limiter_.charge_message(now, descriptor, payload.size(), is_late ? now - capture_time : 0us)) {
+  if (is_late ? !charge_late_message(now, capture_time, payload.size())
+              : !rate_limiter_.charge_message(now, descriptor, payload.size())) {
     return fmt::format("track {}/{} exceeds its bits_per_second = {} or its messages_per_second = {}",
                        descriptor.site_name, descriptor.name, descriptor.bits_per_second,
                        descriptor.messages_per_second);
@@ -123,7 +150,7 @@ std::optional<std::string> TrackPublisher::queue_message(TimePoint now, ByteSpan
     if (air_.is_informed()) apply_air_state(packet);
     stamp_packet(now, packet);
     history_.add_packet(now, packet);
-    undelivered_packets_[packet.packet_number] = {packet.sequence, now};
+    undelivered_packets_[packet.packet_number] = {packet.sequence, now + kDataLogDuration};
     if (!is_late) packets_.push_back(std::move(packet));
   }
   return std::nullopt;
@@ -143,7 +170,7 @@ void TrackPublisher::remove_expired_packets(TimePoint now) {
   for (; !packets_.empty() && packets_.front().capture_time < oldest_time; packets_.pop_front())
     count_message(packets_.front().sequence);
   history_.remove_expired_packets(now);
-  while (!undelivered_packets_.empty() && undelivered_packets_.begin()->second.publish_time + kDataLogDuration < now)
+  while (!undelivered_packets_.empty() && undelivered_packets_.begin()->second.expiry_time < now)
     undelivered_packets_.erase(undelivered_packets_.begin());
 }
 
@@ -191,6 +218,8 @@ TimePoint TrackPublisher::send_new_packets(TimePoint now) {
     packet.last_private_sequence = last_private_sequence_;
     if (packet.is_private) last_private_sequence_ = std::max(last_private_sequence_, packet.sequence);
     stamp_packet(now, packet);
+    if (const auto entry = undelivered_packets_.find(packet.packet_number); entry != undelivered_packets_.end())
+      entry->second.is_sent = true;
     const SentPacket& sent =
         sent_packets_[packet.packet_number] = {packet.capture_time, packet.sequence, encode_message(packet)};
     for (auto& [peer, gateway] : gateways_) {

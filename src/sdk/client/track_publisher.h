@@ -43,7 +43,7 @@ class TrackPublisher {
   TimePoint send_packets(TimePoint now);
   // Of the published messages, those of which no gateway has acknowledged some packet, before or at its deadline.
   [[nodiscard]] uint64_t count_unacknowledged_messages() const;
-  // Of the messages of the last kDataLogDuration, those that an exit would lose: a gateway has neither acknowledged
+  // Of the messages that the history keeps, those that an exit would lose: a gateway has neither acknowledged
   // them nor requested them for a reliable subscriber.
   [[nodiscard]] uint64_t count_undelivered_messages() const;
 
@@ -62,9 +62,12 @@ class TrackPublisher {
   };
   struct UndeliveredPacket {
     uint64_t sequence = 0;
-    TimePoint publish_time;
+    TimePoint expiry_time;
+    bool is_sent = false;
   };
 
+  // Returns false, and charges nothing, if neither the track's rate since capture_time nor the repairs' rate has room.
+  bool charge_late_message(TimePoint now, TimePoint capture_time, size_t payload_size);
   void apply_air_state(DataPacket& packet) const;
   void stamp_packet(TimePoint now, DataPacket& packet) const;
   void remove_expired_packets(TimePoint now);
@@ -88,6 +91,7 @@ class TrackPublisher {
   uint64_t last_packet_number_ = 0;
   TimePoint idle_report_time_ = kDistantPast;  // Of the next one.
   TrackRateLimiter rate_limiter_;
+  LeakyBucket repair_bucket_;  // Of the late messages.
   DataHistory history_;
   // These two are bounded by the rate and the deadline.
   std::deque<DataPacket> packets_;
