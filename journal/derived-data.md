@@ -28,6 +28,6 @@ costs one round trip in the studio, and a field `query_number` in the `AirReport
 | --- | --- |
 | `camera`, `audio send`, the frames of `capture` | They state the exposure's time, or an interval that contains it |
 | The dancers of `capture`, `osc`, `music serve`, a page's commands, `take recorder` | Leaked, and are fixed |
-| `take start` and `take stop` | One message, dated when the command publishes it |
+| `take start` and `take stop` | Leaked while they waited for a gateway, and are fixed. They call `poll_input_privacy` too |
 | The director's pointer and view, and the music's piece and position | They are present state, which the studio shows on the air, so they are not hidden |
 | `replay` | It publishes the file that its operator names, and a recording has no private marks |

@@ -111,6 +111,45 @@ class AirTest(SiteTestCase):
         wait_until(lambda: exchange_payload(b"after"), lambda: str(events))
         self.assertEqual(events, {b"before", "withheld", b"after"})
 
+    def test_a_take_command_that_waits_for_its_gateway_across_an_on_stays_inside(self):
+        self.site.run_command("credential", "issue", "space", "track", "wings/take")
+        self.site.run_command("credential", "issue", "space", "viewer", "wings/lobby")
+        address = self.start_gateway(site_keys='local_networks = ["127.0.0.0/8"]\n')
+        credentials = self.site.directory / "space/credentials/wings"
+        inside = self.enterContext(tracks.TrackClient([address], credentials / "viewer-lobby.pem"))
+        outside = self.enterContext(tracks.TrackClient([self.site.address], self.site.get_credential("viewer-lobby")))
+        payloads = {inside: bytearray(), outside: bytearray()}
+        for subscriber in payloads:
+            subscriber.set_reliable_subscriptions(["wings/take"])
+        self.wait_for_peer()
+
+        def start_take(label, *addresses):
+            options = ["--credential", credentials / "track-take.pem"]
+            options += ["--viewer-credential", credentials / "viewer-lobby.pem"]
+            options += [word for gateway in addresses for word in ("--gateway", gateway)]
+            return self.site.start_process([EXECUTABLE, "take", "start", label, *options])
+
+        def has_label(subscriber, label):
+            payloads[subscriber] += b"".join(message.payload for message in iter(subscriber.poll_message, None))
+            return label in payloads[subscriber]
+
+        probe = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+        probe.bind(("127.0.0.1", 0))
+        probe.settimeout(60)
+        self.gateway.process.send_signal(signal.SIGSTOP)
+        os.waitpid(self.gateway.process.pid, os.WUNTRACED)
+        command = start_take("secret", address, f"127.0.0.1:{probe.getsockname()[1]}")
+        probe.recv(2000)  # The command has started.
+        command.process.send_signal(signal.SIGSTOP)
+        self.gateway.process.send_signal(signal.SIGCONT)
+        time.sleep(0.2)  # Commands that are at most 0.1 s apart count as simultaneous.
+        self.assertEqual(self.run_air("on"), ON_AIR)
+        command.process.send_signal(signal.SIGCONT)
+        wait_until(lambda: has_label(inside, b"secret"), command.read_log)
+        command = start_take("public", address)
+        wait_until(lambda: has_label(outside, b"public"), command.read_log)
+        self.assertNotIn(b"secret", payloads[outside])
+
     def test_the_state_survives_a_kill_and_a_damaged_file_starts_off_the_air(self):
         self.start_gateway()
         for command, is_damaged, expected in [("off", False, OFF_AIR), ("on", False, ON_AIR), ("on", True, OFF_AIR)]:

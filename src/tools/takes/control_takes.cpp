@@ -8,6 +8,7 @@
 
 #include "core/base/error.h"
 #include "platform/runtime/process_clock.h"
+#include "tools/stream_io/track_calls.h"
 #include "tools/takes/space_verdict.h"
 #include "tools/takes/take_clients.h"
 
@@ -22,6 +23,9 @@ constexpr Duration kAnswerTimeout = 15s;
 constexpr Duration kBusyTimeout = 80s;
 // From the start of a subscription until a distant recorder's next status has arrived.
 constexpr Duration kStatusTimeout = kRecorderStatusInterval + 2s;
+// A publisher learns the time of an `air on` late by the report's delay. So a command counts as given up to this long
+// after its start, and `viewcast air on && viewcast take start` reaches every studio.
+constexpr Duration kConcurrencyWindow = 100ms;
 
 void wait_for_gateway(const TrackClient& client, const ConnectionOptions& connection) {
   const TimePoint timeout_time = read_process_clock() + kConnectionTimeout;
@@ -29,6 +33,19 @@ void wait_for_gateway(const TrackClient& client, const ConnectionOptions& connec
     if (read_process_clock() > timeout_time)
       throw std::runtime_error(fmt::format("{}: {}", fmt::join(connection.gateway_addresses, ", "), error));
     std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+// Whether the site has been off the air since start_time, at which the command began to wait for its gateway.
+bool is_command_private(TrackClient& publisher, Duration start_time) {
+  const Duration input_time = std::min(read_api_clock(), start_time + kConcurrencyWindow);
+  const TimePoint timeout_time = read_process_clock() + kConnectionTimeout;
+  while (true) {
+    const InputPrivacy privacy = poll_input_privacy(*publisher.get_handle(), input_time);
+    if (privacy != InputPrivacy::kUndecided) return privacy == InputPrivacy::kPrivate;
+    if (read_process_clock() > timeout_time)
+      throw std::runtime_error("the command was not sent, because no gateway has reported the air state");
+    std::this_thread::sleep_for(1ms);
   }
 }
 
@@ -107,14 +124,17 @@ class RecorderMonitor {
 }  // namespace
 
 bool send_take_cue(const TakeConnection& connection, const std::optional<std::string>& take_name) {
+  const Duration start_time = read_api_clock();
   check_track_credential(connection.track_credential_path, kCueTrackNames[0]);
   TrackClient publisher = create_publisher(connection);
   RecorderMonitor monitor(connection.viewer);
   wait_for_gateway(publisher, connection.viewer);
+  const bool is_private = is_command_private(publisher, start_time);
   if (take_name) monitor.wait_for_recorder_subscription();
   const std::string cue = format_take_cue(take_name);
   const TimePoint cue_time = read_process_clock();
-  publisher.publish_message(cue.data(), cue.size(), publisher.get_time_us());
+  if (!publish_or_drop_message(publisher, ByteVector(cue.begin(), cue.end()), publisher.get_time_us(), 0, is_private))
+    throw std::runtime_error(viewcast_get_last_error());
   const bool is_confirmed = monitor.report_answers(
       take_name ? TakeCommand::kStart : TakeCommand::kStop,
       [&](const TakeMessage& message, const SiteAnswer& answer) {
