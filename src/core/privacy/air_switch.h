@@ -61,7 +61,6 @@ class AirSwitch {
   void mark_stored(TimePoint now, AirLedger ledger);
   bool restore_ledger(TimePoint now, const AirLedger& ledger);
 
-  [[nodiscard]] uint64_t get_process_id() const { return issuer_id_; }
   [[nodiscard]] ProcessPhase get_phase() const { return phase_; }
   [[nodiscard]] const AirReplica& get_replica() const { return replica_; }
   [[nodiscard]] const AirState& get_state() const { return replica_.get_state(); }

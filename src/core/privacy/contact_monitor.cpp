@@ -37,7 +37,8 @@ void ContactMonitor::add_gateway(PeerId peer) {
                      .is_replaced = true,
                      .address = entry.address});
     }
-    entry = {.address = address, .process_id = own_report_.process_id + static_cast<uint64_t>(peer)};
+    entry = {.address = address,
+             .process_id = context_.transport.get_session_table().get_own_instance_id() + static_cast<uint64_t>(peer)};
   }
   entry.peer = peer;
   entry.requests_connected_indexes = false;
@@ -103,7 +104,7 @@ std::vector<PreviousProcess> ContactMonitor::list_replaced_processes(SiteId site
 // A process whose own address has changed, as behind a NAT, is this one or a sibling, and confirms commands as such.
 std::vector<PreviousProcess> ContactMonitor::list_unreachable_processes() const {
   std::set<uint64_t> current_ids = list_process_ids(gateways_, context_.site);
-  current_ids.insert(own_report_.process_id);
+  current_ids.insert(context_.transport.get_session_table().get_own_instance_id());
   std::vector<PreviousProcess> processes = list_replaced_processes(context_.site);
   std::erase_if(processes,
                 [&](const PreviousProcess& process) { return process.is_stopped || current_ids.contains(process.id); });
@@ -151,7 +152,8 @@ void ContactMonitor::record_report(TimePoint now, PeerId peer, const ContactRepo
     merge_process(context_.site, {.process = process, .is_replaced = true});
   GatewayEntry& entry = gateways_.at(gateway.site).at(gateway.identity.index);
   if (entry.peer == peer && report.source_names.size() <= ContactReport::kMaxSourceCount) {
-    record_process(gateway.site, gateway.identity.index, entry, report.process_id);
+    record_process(gateway.site, gateway.identity.index, entry,
+                   context_.transport.get_session_table().get_instance_id(peer));
     if (report.is_stopping)
       merge_process(gateway.site, {.process = {entry.process_id, gateway.identity.index, /*is_stopped=*/true}});
     entry.source_names = report.source_names;

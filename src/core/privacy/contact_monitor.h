@@ -22,7 +22,7 @@ namespace viewcast {
 struct PreviousProcess {
   static constexpr size_t kMaxCountPerSite = 32;
 
-  uint64_t id = 0;
+  uint64_t id = 0;  // SessionTable::get_instance_id.
   uint16_t gateway_index = 0;
   bool is_stopped = false;
   std::vector<std::string> source_names;  // Sorted. Empty if is_stopped.
@@ -41,7 +41,6 @@ struct ContactReport {
   std::vector<std::string> recorded_source_names;  // The recipient's last source_names.
   bool requests_connected_indexes = false;         // From the sender's first `air on`, which alone needs them.
   std::vector<uint16_t> connected_indexes;         // Of the recipient's site.
-  uint64_t process_id = 0;
   bool is_stopping = false;
   // The replaced processes of the sender's site, and of the recipient's if that is another.
   std::vector<PreviousProcess> sender_processes;
@@ -50,8 +49,7 @@ struct ContactReport {
   bool operator==(const ContactReport&) const = default;
   static auto tie_fields(auto& self) {
     return std::tie(self.source_names, self.recorded_source_names, self.requests_connected_indexes,
-                    self.connected_indexes, self.process_id, self.is_stopping, self.sender_processes,
-                    self.recipient_processes);
+                    self.connected_indexes, self.is_stopping, self.sender_processes, self.recipient_processes);
   }
 };
 
@@ -71,8 +69,8 @@ class ContactMonitor {
   // Longer than a gateway's restart, or the loss of two keepalives.
   static constexpr Duration kContactTimeout = 3200ms;
 
-  ContactMonitor(const GatewayContext& context, const SiteDirectory& directory, uint64_t process_id)
-      : context_(context), directory_(directory), own_report_{.process_id = process_id} {}
+  ContactMonitor(const GatewayContext& context, const SiteDirectory& directory)
+      : context_(context), directory_(directory) {}
 
   void add_gateway(PeerId peer);
   void remove_peer(PeerId peer);

@@ -16,7 +16,8 @@ void StartBarrier::remove_peer(PeerId peer) {
 
 void StartBarrier::send_report(TimePoint now, PeerId peer) {
   StartReport report = sent_report_;
-  report.contact = contact_.make_report(peer);
+  if (ContactReport contact = contact_.make_report(peer); contact != ContactReport{})
+    report.contact = std::move(contact);
   context_.send_state(now, peer, Topic::kStartReport, report);
 }
 
@@ -24,7 +25,7 @@ void StartBarrier::receive_report(TimePoint now, PeerId peer, ByteSpan bytes) {
   const auto answer = context_.parse_message<StartReport>(bytes);
   if (!answer) return;
   answers_[peer] = *answer;
-  contact_.record_report(now, peer, answer->contact);
+  contact_.record_report(now, peer, answer->contact.value_or(ContactReport{}));
 }
 
 void StartBarrier::advance(TimePoint now, bool is_stopping) {

@@ -29,8 +29,8 @@ struct StartReport {
   bool has_every_site_answered = false;  // All of them have answered, and the sender started only seconds ago.
   bool awaits_revocations = true;
   uint64_t revocation_version = 0;
-  uint64_t site_count = 0;  // In the sender's directory.
-  ContactReport contact;
+  uint64_t site_count = 0;               // In the sender's directory.
+  std::optional<ContactReport> contact;  // Absent if it is empty, as it usually is.
 
   bool operator==(const StartReport&) const = default;
   static auto tie_fields(auto& self) {
@@ -56,7 +56,7 @@ class StartBarrier {
         security_(security),
         directory_(directory),
         air_switch_(air_switch),
-        contact_(context, directory, air_switch.get_process_id()) {}
+        contact_(context, directory) {}
 
   void add_gateway(TimePoint now, PeerId peer);
   void remove_peer(PeerId peer);

@@ -333,6 +333,14 @@ const SocketAddress& SessionTable::get_address(PeerId peer) const {
   return implementation_->get_session(peer).address;
 }
 
+uint64_t SessionTable::get_instance_id(PeerId peer) const {
+  return static_cast<uint64_t>(implementation_->get_session(peer).remote.instance_id);
+}
+
+uint64_t SessionTable::get_own_instance_id() const {
+  return static_cast<uint64_t>(implementation_->context.instance_id);
+}
+
 const PeerCredential& SessionTable::get_credential(PeerId peer) const {
   return implementation_->get_session(peer).credential;
 }

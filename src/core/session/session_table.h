@@ -116,6 +116,9 @@ class SessionTable final : public Endpoint {
   // The source of the authenticated packet with the highest number.
   [[nodiscard]] const SocketAddress& get_address(PeerId peer) const;
   [[nodiscard]] const PeerCredential& get_credential(PeerId peer) const;
+  // The random number by which the handshake identifies the peer's process, or this one.
+  [[nodiscard]] uint64_t get_instance_id(PeerId peer) const;
+  [[nodiscard]] uint64_t get_own_instance_id() const;
   [[nodiscard]] NegotiatedProtocol get_protocol(PeerId peer) const;
   // Its datagram is the same throughout a session, so a receiver must limit for how long it counts.
   [[nodiscard]] LivenessNotice make_liveness_notice(PeerId peer) const;
