@@ -103,6 +103,7 @@ class AccessTest(unittest.TestCase):
             self.site.gateway.process.send_signal(signal.SIGHUP)
             self.site.gateway.wait_for_log(f"reload refused.*{expected}")
         self.assertEqual(self.get_http_status("/metrics", self.token), 200)
+        self.replace_keys()  # A restart is requested only if every file can be read.
         self.site.run_command("credential", "revoke", "space", "gateway", "studio/0")
         self.site.run_command("credential", "issue", "space", "gateway", "studio/0")
         self.site.gateway.process.send_signal(signal.SIGHUP)

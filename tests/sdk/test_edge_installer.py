@@ -145,7 +145,10 @@ class EdgeInstallerTest(unittest.TestCase):
 
     def test_an_unconfirmed_reload_becomes_a_restart(self):
         os.kill(int((self.root / "pid").read_text()), signal.SIGSTOP)
+        (self.root / "calls").unlink()
         self.assertEqual(self.install_bundle().stdout, b"started\n")
+        calls = (self.root / "calls").read_text().split()
+        self.assertEqual([call for call in calls if call in ("reload", "restart")], ["reload", "restart"])
 
     def test_a_file_that_only_the_running_edge_refuses_causes_no_restart(self):
         # The edge reads its file through a link that is then removed, which acts like a missing permission.

@@ -46,7 +46,7 @@ def check_case():
     start_thread(replay_hello, record_hello("127.0.0.4", 1))
     time.sleep(1)
     answer_count = 0
-    with open_socket("127.0.0.3", 2) as client:
+    with open_socket("127.0.0.3", 0.2) as client:
         for _ in range(10):
             client.sendto(hello, GATEWAY_ADDRESS)
             with contextlib.suppress(TimeoutError):

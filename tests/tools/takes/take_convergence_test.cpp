@@ -56,30 +56,36 @@ class SimulatedSpace {
   }
 
   // Every recorder follows one public command, and no other public command is certainly later. Or else each recorder
-  // of the last take has ended it off the air, and none records a public take.
-  void expect_agreement() const {
+  // of the last take has ended it off the air, and none records a public take. Returns false in that case.
+  [[nodiscard]] bool expect_agreement() const {
     if (std::ranges::any_of(sites_, [](const Site& site) {
           return site.state.is_overridden() &&
                  site.state.make_snapshot(kNever).shared_cue.value_or(TakeCue()).take_name;
         })) {
       for (const Site& site : sites_) EXPECT_EQ(site.state.get_shared_take().take_name, std::nullopt);
-      return;
+      EXPECT_TRUE(std::ranges::any_of(
+          sites_, [&](const Site& site) { return is_last_command(site.state.make_snapshot(kNever).shared_cue); }));
+      return false;
     }
     const std::optional<TakeCue> expected = sites_[0].state.make_snapshot(kNever).shared_cue;
     for (const Site& site : sites_) {
       const std::optional<TakeCue> cue = site.state.make_snapshot(kNever).shared_cue;
-      ASSERT_EQ(cue.has_value(), expected.has_value());
+      EXPECT_EQ(cue.has_value(), expected.has_value());
       if (!cue || !expected) continue;
       EXPECT_EQ(cue->version.value().id, expected->version.value().id);
       EXPECT_EQ(cue->version.value().counter, expected->version.value().counter);
       EXPECT_EQ(site.state.get_shared_take().take_name, expected->take_name);
       EXPECT_FALSE(expected->take_name && site.state.get_private_take().take_name);
     }
-    if (has_lost_disk_ || public_commands_.empty()) return;
-    EXPECT_TRUE(std::ranges::any_of(public_commands_, [&](const TakeAssignment& command) {
-      return command.take_name == expected.value().take_name &&
-             command.cue_time > public_commands_.back().cue_time - 3s;
-    }));
+    EXPECT_TRUE(is_last_command(expected));
+    return true;
+  }
+
+  [[nodiscard]] bool is_last_command(const std::optional<TakeCue>& cue) const {
+    if (has_lost_disk_ || public_commands_.empty()) return true;
+    return cue && std::ranges::any_of(public_commands_, [&](const TakeAssignment& command) {
+             return command.take_name == cue->take_name && command.cue_time > public_commands_.back().cue_time - 3s;
+           });
   }
 
   void expect_last_command() const {
@@ -196,17 +202,19 @@ class SimulatedSpace {
 };
 
 TEST(TakeConvergenceTest, AllRecordersEndInTheLastPublicTake) {
+  int agreement_count = 0;
   for (uint64_t seed = 1; seed <= 300 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     SimulatedSpace space(seed);
     space.run_steps(600, /*has_events=*/true);
     space.heal_faults();
     space.run_steps(200, /*has_events=*/false);
-    space.expect_agreement();
+    agreement_count += space.expect_agreement() ? 1 : 0;
     space.send_command(0);
     space.run_steps(60, /*has_events=*/false);
     space.expect_last_command();
   }
+  EXPECT_GE(agreement_count, 240);
 }
 
 }  // namespace
