@@ -119,6 +119,9 @@ their own.
 
 ## Privacy and access
 
+- [derived-data](derived-data.md): Derived data keeps the privacy of its input
+- [guarding-state](guarding-state.md): Data must not overtake the state that guards it
+- [reload-confirmation](reload-confirmation.md): The running process confirms a reload
 - [off-the-air-by-default](off-the-air-by-default.md): Off the air unless a running process remembers an `on`
 - [off-the-air](off-the-air.md): The design that it replaced
 - [replaced-gateways](replaced-gateways.md): What `air off` can confirm after a gateway was replaced
@@ -129,6 +132,9 @@ their own.
 
 ## Data tracks and rehearsal tools
 
+- [repair-backlog](repair-backlog.md): Fetching a backlog of reliable messages
+- [take-state](take-state.md): The take's state
+- [take-verdict](take-verdict.md): One verdict for a take
 - [data-tracks](data-tracks.md): Audio and data beside the streams
 - [reliable-tracks](reliable-tracks.md): Reliable subscriptions
 - [track-hop-window](track-hop-window.md): One paced rate for the tracks of a hop
@@ -190,6 +196,8 @@ their own.
 
 ## Independent checks, and the state of a release
 
+- [status-bug-round](status-bug-round.md): Each family of bugs in the work on 0.6.0, with the costs
+- [changed-tests-0.6.0](changed-tests-0.6.0.md): The tests that 0.6.0 replaced
 - [status-0.5.0](status-0.5.0.md): Every requirement of 0.5.0, with its figure
 - [changed-tests-0.5.0](changed-tests-0.5.0.md): The tests that 0.5.0 deleted, replaced or loosened
 - [check-promises-0.5.0](check-promises-0.5.0.md): The promises, checked on records of real processes under faults

@@ -1,4 +1,171 @@
-# Every bug of the work on 0.4.0
+# Bugs
+
+## The work on 0.6.0
+
+Each file says whether its bug is fixed. [The status](../status-bug-round.md) summarizes them.
+
+- [`air off` exited with 0 although a replaced gateway was known](bug-air-off-confirms-despite-replaced-gateway.md)
+- [`air off --camera 4` exited with 0 on a site with cameras 0 to 3](bug-air-off-confirms-mistaken-camera.md)
+- [With TLS, the manual's `air off` failed](bug-air-off-fails-with-tls.md)
+- [After a certificate's renewal, `air off` gave a remedy that did not apply](bug-air-off-misleads-after-certificate-renewal.md)
+- [After Ctrl-C on a source, `air off` exited with 3](bug-air-off-names-source-after-ctrl-c.md)
+- [The audience stays blank while only the origin's standby reaches the edges](bug-audience-blank-beside-reachable-standby.md)
+- [short pauses of a source make `audio receive` miss `--delay-ms`](bug-audio-pause-delays-voice.md)
+- [`audio send` exits with a false sample rate](bug-audio-send-exits-with-false-rate.md)
+- [the OSC bridge miscounts its undelivered cues at the exit](bug-bridge-miscounts-undelivered-cues.md)
+- [`bundle` lifts a viewer's limit after a restore](bug-bundle-lifts-limit-after-restore.md)
+- [a burst of cues drains at a fraction of the rate that repairs have](bug-burst-of-cues-drains-slowly.md)
+- [Cached messages expire while a subscriber waits for earlier ones that nobody has](bug-cache-expires-behind-lost-messages.md)
+- [a moved marker gives poses that are 0.27 m wrong, with exit code 0](bug-calibration-absorbs-moved-marker.md)
+- [the import lays a rig of portrait cameras on its side](bug-calibration-import-tips-portrait-rig.md)
+- [markers of the documented smallest and largest size are not found](bug-calibration-rejects-marker-size-limits.md)
+- [one camera's wrong depth scale moves all cameras, with exit code 0](bug-calibration-spreads-depth-scale-error.md)
+- [`capture` publishes the dancers that only an off-air camera sees](bug-camera-off-air-leaks-dancer-positions.md)
+- [after Ctrl-C on a `capture` with a driver, `air off` exited with 3](bug-capture-with-driver-omits-closure.md)
+- [a partition of 30 s loses reliable messages](bug-catch-up-outlasts-retention.md)
+- [A clock step in two jumps is believed](bug-clock-step-in-two-jumps-is-believed.md)
+- [a close view of one of many dancers ranks no stream](bug-close-view-of-group-ranks-no-stream.md)
+- [`complete_time_us` ignores the clock error](bug-complete-time-ignores-clock-error.md)
+- [`complete_time_us` passes a message whose publication is delayed far more than the previous one's](bug-complete-time-passes-delayed-message.md)
+- [the complete time passes a capture that is published later](bug-complete-time-passes-unpublished-capture.md)
+- [A second export deleted the first one's file](bug-concurrent-export-deletes-other-mp4.md)
+- [Two installers at once lost a confirmed revocation](bug-concurrent-installers-lose-revocation.md)
+- [a page's command that is confirmed just before a crash is lost](bug-confirmed-page-command-is-lost-in-crash.md)
+- [an edge that was short of CPU time while it sent nothing refuses every stream for good](bug-cpu-limit-of-zero-never-ends.md)
+- [frames that depend on off-air pictures leave the studio](bug-cut-off-camera-leaks-dependent-frames.md)
+- [The dashboard's `off` failed while the page showed a sibling's figures](bug-dashboard-off-fails-after-failover.md)
+- [a revoked viewer gets data after a cut or a restart](bug-data-overtakes-revocation-list.md)
+- [a director cannot hear Talk from her own site](bug-director-cannot-hear-own-site.md)
+- [one stall of her browser mutes the director for minutes](bug-director-is-mute-after-browser-stall.md)
+- [images that one directory lacks put a rig out of step](bug-directory-gap-shifts-camera.md)
+- [a directory whose images decode slowly loses them without a warning](bug-directory-skips-images-silently.md)
+- [The first `take start` of a distant site without a recorder gave a take with a gap](bug-distant-take-start-has-gap.md)
+- [`doctor` said "off the air" just after `air on`](bug-doctor-contradicts-air-on.md)
+- [a bundle without `revoked_tickets` admits revoked tickets again](bug-edge-bundle-without-list-readmits-tickets.md)
+- [An edge keeps an origin whose packets reach no other site](bug-edge-keeps-origin-that-reaches-no-site.md)
+- [An edge keeps a parent that has stopped feeding it](bug-edge-keeps-parent-that-stopped-feeding.md)
+- [An edge's reload ignored `viewer_sites`](bug-edge-reload-ignores-viewer-sites.md)
+- [the reliable subscribers of an edge lose messages after a short outage](bug-edge-subscribers-share-repair-rate.md)
+- [An edge did not pass on a revocation list that it got by a reload](bug-edge-withholds-reloaded-list.md)
+- [An empty part blocked the whole merge](bug-empty-part-blocks-merge.md)
+- [ended tracks use up a wildcard subscriber's limit](bug-ended-tracks-stay-subscribed.md)
+- [`export` hid gaps and the end of the take](bug-export-hides-gaps.md)
+- [`export` was silent about the gaps that a take only counts](bug-export-hides-unlisted-gaps.md)
+- [A video was empty after a stage had moved](bug-export-is-empty-after-stage-moves.md)
+- [a failed installation drops a ticket key that both bundles list](bug-failed-edge-install-drops-ticket-key.md)
+- [a failed installation leaves an edge with only the withdrawn ticket key](bug-failed-edge-install-swaps-ticket-keys.md)
+- [A failed rename left a part of an exported directory](bug-failed-rename-leaves-part-of-export.md)
+- [An outage at a site that only watches failed the take](bug-fault-at-viewing-site-fails-take.md)
+- [Firefox freezes at Play on the take page](bug-firefox-deadlocks-on-output-latency.md)
+- [A full connection table stalled the listener](bug-full-connection-table-stalls-listener.md)
+- [ticket ids after a line's first comma are silently not revoked](bug-further-ticket-ids-on-line-stay-valid.md)
+- [After many restarts, `air off` named a gateway that had stopped gracefully](bug-graceful-stop-is-forgotten-after-many-restarts.md)
+- [an exception discards a viewer hub's inputs](bug-hub-continues-without-its-inputs.md)
+- [a hung driver behind a shell script is never replaced](bug-hung-driver-behind-script.md)
+- [an inside subscriber gets `withheld` after a cut](bug-inside-subscriber-gets-withheld.md)
+- [The installer reported a missing token when TLS was first enabled](bug-installer-reports-missing-token.md)
+- [The edge's installer and `systemctl reload` succeeded for a refused reload](bug-installer-reports-refused-reload.md)
+- [an installation after a package's upgrade restarts the earlier release's process](bug-installer-restarts-process-of-earlier-package.md)
+- [the installers confirm a bundle that lacks a file](bug-installers-accept-incomplete-bundle.md)
+- [An index of over 64 MiB counted as damage](bug-large-index-is-ignored.md)
+- [the OSC bridge loses cues that should wait their turn](bug-late-messages-bypass-track-rate.md)
+- [Messages that expire before the poll do not make a track lossy](bug-late-poll-loss-is-not-reported.md)
+- [`--learn-room` refused a FIFO whose writer ended within 8 s](bug-learn-room-refuses-short-fifo.md)
+- [a person during `--learn-room` erases the dancers](bug-learned-room-keeps-passer-by.md)
+- [a gap is `lost` although another gateway has the messages](bug-lost-gap-ignores-other-caches.md)
+- [`merge` dropped audio after a read error](bug-merge-drops-audio-after-read-error.md)
+- [`merge` misstated damage, and repeated gaps](bug-merge-misstates-damage.md)
+- [A take was complete although a site started 1.6 s late](bug-merge-omits-late-start-of-site.md)
+- [An MP4 export on a full disk exited with 0](bug-mp4-export-on-full-disk-exits-0.md)
+- [The pictures of an MP4 file drifted from its sound](bug-mp4-picture-drifts-from-sound.md)
+- [a timed `cancel` discards later commands](bug-music-cancel-discards-later-commands.md)
+- [a controller's button gives a count-in of one beat](bug-music-count-in-button-gives-one-beat.md)
+- [the player ignores `pause` while a piece loads](bug-music-load-blocks-pause.md)
+- [`music load NUMBER` loads another piece than the one that `status` lists](bug-music-load-number-selects-other-piece.md)
+- [a piece that does not fit the memory ends the player](bug-music-long-piece-ends-player.md)
+- [the music's status repeats a command that was refused off the air](bug-music-status-repeats-off-air-command.md)
+- [A new reliable subscriber gets old messages of an epoch that leaves the catalog](bug-new-subscriber-gets-unlisted-epoch.md)
+- [one spectator's request can stop all sound on an edge](bug-nonexistent-tracks-displace-real-ones.md)
+- [a publisher that exits off the air leaves no `withheld` gap](bug-off-air-exit-leaves-no-withheld-gap.md)
+- [A take command that was given off the air acted in every studio after `air on`](bug-off-air-take-command-acts-after-air-on.md)
+- [A forgotten page takes the ticket back, and reconnecting shares one](bug-old-device-takes-ticket-back.md)
+- [a message that is resent after 60 s has a false capture time](bug-old-repair-has-false-capture-time.md)
+- [An older bundle restored a withdrawn ticket key or a gateway's earlier settings](bug-older-bundle-restores-access.md)
+- [an older bundle restores a token that `http.token_file` replaced](bug-older-bundle-restores-withdrawn-token.md)
+- [one camera's fault ends the whole rig](bug-one-camera-ends-rig.md)
+- [The only recorder of a space did not resume its take after a crash](bug-only-recorder-forgets-its-take.md)
+- [a new link in an open page's tab sent the new token to a revoked gateway](bug-open-page-passes-new-token-to-removed-gateway.md)
+- [a bridge with a wildcard listener sends to itself](bug-osc-bridge-sends-to-itself.md)
+- [a broadcast `--send-to` loses every cue](bug-osc-broadcast-loses-cues.md)
+- [with `--delay-ms`, a takeover swaps cues](bug-osc-delay-reorders-cues.md)
+- [a bundle with a long-past time tag is refused](bug-osc-old-time-tag-is-refused.md)
+- [output latency silences distant voices](bug-output-latency-silences-voices.md)
+- [The page showed no take while one was being recorded](bug-page-misreports-the-take.md)
+- [a page resends an off-air command as on-air data](bug-page-resends-off-air-command.md)
+- [The page sends a new token to a removed gateway, and forgets the other edges](bug-page-sends-new-token-to-removed-gateway.md)
+- [a stalled OSC bridge sends off-air cues to the other studios](bug-paused-osc-bridge-leaks-off-air-cues.md)
+- [the C# receiver shows a stream's last points for good once its frames are undecodable](bug-point-cloud-receiver-freezes-undecodable-stream.md)
+- [a ticket key that was replaced after a public show could return](bug-public-show-hides-withdrawn-ticket-key.md)
+- [Quoted ids in `revoked_tickets` revoked nothing](bug-quoted-ticket-ids-revoke-nothing.md)
+- [`record` accepted the loss of a stream's first 3 s](bug-record-accepts-late-start-of-running-camera.md)
+- [The Record button moves under the pointer](bug-record-button-moves-under-pointer.md)
+- [`record` with a wildcard missed an outage in which the site's gateway restarted](bug-record-wildcard-misses-outage-with-restart.md)
+- [`record` with a wildcard missed an outage of up to 5 s](bug-record-wildcard-misses-short-outage.md)
+- [Recorders followed different takes](bug-recorders-follow-different-takes.md)
+- [A refused WAV export left 4.3 GB](bug-refused-long-wav-export-leaves-file.md)
+- [a track that overloads the uplink is refused on one link after another](bug-refused-track-overloads-uplink-through-relays.md)
+- [a relayed site never fetches the last messages of a publisher that has exited](bug-relayed-subscriber-loses-last-messages.md)
+- [a reliable subscriber never learns of a short-lived publisher](bug-reliable-subscriber-misses-short-lived-publisher.md)
+- [A reliable subscriber gets nothing over a route that exceeds the deadline](bug-reliable-subscriber-on-slow-route-gets-nothing.md)
+- [a reliable subscription that starts in an outage begins too early](bug-reliable-subscription-starts-early.md)
+- [The warning for a removed edge or gateway names the wrong credential](bug-removed-machine-keeps-access.md)
+- [`takes/on-air/` holds messages from an off period](bug-repair-lacks-private-mark.md)
+- [A recorder on a spare disk repeated its site's part number](bug-replacement-recorder-repeats-part-number.md)
+- [Replaying a take stopped the take that was being recorded](bug-replayed-cues-stop-live-take.md)
+- [Saving the shop's public key with other line ends ended every spectator's session](bug-resaved-ticket-key-ends-sessions.md)
+- [a restarted OSC bridge drops its timed cues, and a restarted player its position](bug-restart-drops-cues-and-music-position.md)
+- [a restarted OSC bridge judged its stored cues by the machine's clock](bug-restarted-bridge-ignores-space-clock.md)
+- [a restarted publisher's cues overtake its predecessor's](bug-restarted-publisher-overtakes-predecessor.md)
+- [A restore does not recover the edges' credentials](bug-restore-forgets-edge-credentials.md)
+- [after a restore, `bundle` does not name a removed machine's credential](bug-restore-hides-removed-machine.md)
+- [A publisher that returns after a temporary replacement gets no repairs](bug-returned-publisher-is-never-repaired.md)
+- [a browser's revocation check fails open](bug-revocation-check-fails-open.md)
+- [a rig file with one of the two volume keys is refused](bug-rig-file-requires-both-volume-keys.md)
+- [a machine's second RealSense never opens](bug-second-realsense-never-opens.md)
+- [A second recorder at a site doubled every frame and the sound](bug-second-recorder-duplicates-frames.md)
+- [A silent connection to an edge never timed out](bug-silent-standby-never-times-out.md)
+- [`viewcastsink` takes the arrival times of a source behind a mixer as exact](bug-sink-misses-source-behind-mixer.md)
+- [A reliable subscriber gets neither messages nor a gap for a publisher that its site has forgotten](bug-site-forgets-exited-publishers.md)
+- [At 0.1 frames per second, every take was incomplete](bug-slow-frame-rate-fails-every-take.md)
+- [A source in a container hung after Ctrl-C or SIGTERM](bug-source-in-container-hangs-after-signal.md)
+- [A spectator stays on an edge that no longer receives its packets](bug-spectator-stays-on-edge-after-one-way-cut.md)
+- [A restarted publisher overtakes its predecessor if the standby admits it first](bug-standby-epoch-precedes-running-one.md)
+- [other sites miss the first message of a returning publisher](bug-standby-packet-overtakes-admission.md)
+- [A disk error of a take that `start` ended was reported nowhere](bug-start-hides-disk-error-of-earlier-take.md)
+- [The tally light and the list of watchers deny the audience](bug-status-omits-audience.md)
+- [`take stop` confirmed a take that one studio had left off the air](bug-stop-confirms-privately-ended-part.md)
+- [`take stop` and the page confirmed a take whose recorder had crashed](bug-stop-confirms-take-of-restarted-recorder.md)
+- [`take stop` returned while the previous take was not on the disk](bug-stop-ignores-unwritten-earlier-take.md)
+- [A take that was stopped off the air resumed at `air on`](bug-stopped-take-resumes-at-air-on.md)
+- [a stored `load` ended every restarted music player](bug-stored-load-ends-every-player.md)
+- [After a recorder's machine was suspended, no studio could stop the take](bug-suspended-recorder-undoes-take-stop.md)
+- [a failed fsync deletes credentials that the ledger lists](bug-sync-error-deletes-issued-credentials.md)
+- [A take was complete although a recorder had missed a whole track](bug-take-ignores-outage-of-recorder-without-cameras.md)
+- [A take was complete without a studio that runs a recorder](bug-take-omits-unreachable-studio-with-recorder.md)
+- [The take page's command exported another view](bug-take-page-command-shows-other-view.md)
+- [The take page misstated damage](bug-take-page-misstates-damage.md)
+- [`take start` reported gaps in a complete take](bug-take-start-reports-false-gaps.md)
+- [Talk cannot be switched on after her gateway dies](bug-talk-needs-dead-gateway.md)
+- [a timed OSC take command from the off period is published as on-air data](bug-timed-osc-take-command-leaves-studio.md)
+- [A track that stops just before a take makes it incomplete](bug-track-stopped-before-take-fails-it.md)
+- [A loss after 100 withheld gaps left a take complete](bug-unlisted-loss-leaves-take-complete.md)
+- [a TLS key that the service cannot read stops a running gateway](bug-unreadable-tls-key-stops-gateway.md)
+- [A recorder resumed a take whose stop it could not store](bug-unstored-stop-resumes-take.md)
+- [intrinsics that vary between frames defeat `--learn-room`, and cost frames](bug-varying-intrinsics-stall-capture.md)
+- [A take command from off the air left the studio if it waited for its gateway](bug-waiting-take-command-leaves-studio.md)
+- [`record` with a wildcard misses an outage of 2 to 3.2 s](bug-wildcard-recording-misses-idle-link-outage.md)
+
+## The work on 0.4.0
 
 One row for each of the 490 `bug-*` files, open ones first. Some files cover several bugs of one cause, and some a
 regression that no release had. A model assigned each result from the file's text. "Shown impossible" means that the file
