@@ -26,7 +26,7 @@ All 27 scripts of section 1 and all 54 of section 2 pass on d7c4a10a, and so do 
 | --- | --- | --- |
 | 1a [derived data](derived-data.md) | Fixed, except part of k3. One case runs every publisher through cuts and pauses | A take command that waited across `air on`: fixed |
 | 1b [guarding state](guarding-state.md) | Fixed. The fault search checks both kinds of overtaking | None; revocation was tried only by its script |
-| 1c [reloads](reload-confirmation.md) | Fixed, except k8. The gateway's test of each key omits five | Seven, three of them regressions: fixed |
+| 1c [reloads](reload-confirmation.md) | Fixed, except k8. The gateway's test of each key omits five | One leak, and six finds of the operator's tester, two of them regressions: fixed |
 | 1d removed machines | Fixed. `bundle` names the right credential, and the operator revokes it | Two leaks: fixed |
 | 1e `air off` | Fixed, with k1 as decided and k9 | Three: two fixed; a replaced certificate needs a reload first |
 | 1f watchers | Fixed | None; only read, and tried by its scripts |
