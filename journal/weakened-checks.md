@@ -115,8 +115,9 @@ The 24 cases that became required, or were rewritten, ran on two cores of a busy
 65 times, at least once beside four busy loops and nine or more other cases. The exception is
 `sink_exits_after_suspension`, with 3 such runs. By reading, two have little margin:
 
-- `paused_publisher_loses_messages` (65 runs) allows no loss, and its `SIGSTOP` can fall between a publication and its
-  sending.
+- `paused_publisher_loses_messages` (65 runs) allows no loss, and later failed once with a gap of one message. A stop
+  forced between a message's capture time and its publication gives that gap in 4 of 4 runs: the message is 3 s past its
+  deadline. The publisher now stops itself between two messages. This edit had no second reader and did not run on 0.5.0.
 - `arrival_jitter_breaks_chain` (25 runs) writes frames 17 ms before their successors, so a scheduling delay can pair them.
 
 ## Weaknesses from before 0.3.0
