@@ -185,6 +185,16 @@ TEST_F(AdmissionTest, ARequestStandsAtTheParentWhereItNearlyFits) {
   EXPECT_EQ(count_missed_frames("v0", "a/0", 6, 8.5), 0);
 }
 
+// Few of its round trips are those of a LAN, so the viewer counts as outside the studio.
+TEST_F(AdmissionTest, AViewerOnABusyWifiIsNotChargedToTheUplink) {
+  scenario_.sites[0].uplink_mbps = get_copies_mbps(1.5);
+  add_viewer(scenario_, 0, {"a/0", "a/1", "a/2"});
+  scenario_.viewers[0].last_hop = {.mbps = 50, .delay_ms = 2, .queue = {.queue_ms = 250, .aggregation_ms = 30}};
+  run_scenario(6);
+  EXPECT_TRUE(simulation_->get_gateway_status(0, *simulation_->find_active_gateway(0)).viewers.at(0).is_outside);
+  for (const char* stream : {"a/0", "a/1", "a/2"}) EXPECT_EQ(count_missed_frames("v0", stream, 3, 5.5), 0) << stream;
+}
+
 TEST_F(AdmissionTest, AReducedUplinkLeavesNoDetour) {
   scenario_ = scenario::make_mesh_scenario(4);
   scenario_.sites[0].uplink_mbps = 20;

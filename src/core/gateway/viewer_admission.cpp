@@ -22,7 +22,7 @@ void ViewerAdmission::begin_round(NativeViewerMap& viewers) {
   double wire_overhead = 0;
   for (auto& [peer, viewer] : viewers) {
     viewer.outside_base_rate = viewer.outside_upper_rate = {};
-    if (!viewer.request || !context_.access->is_outside(peer)) continue;
+    if (!viewer.request || !context_.access->uses_uplink(peer)) continue;
     wire_overhead = std::max(wire_overhead, context_.transport.get_path_status(peer).wire_overhead);
   }
   const BitRate previous_base_rate = outside_budget_ ? outside_budget_->base_layers.admitted_rate : BitRate();
@@ -104,7 +104,7 @@ bool ViewerAdmission::admit_streams(PeerId peer, NativeViewer& viewer, const Vie
   }
   if (viewer.is_refused() && cpu_limits == viewer.last_hop_limits) return false;
   const PathStatus path = context_.transport.get_path_status(peer);
-  const bool uses_uplink = outside_budget_ && !viewer.is_paused && context_.access->is_outside(peer);
+  const bool uses_uplink = outside_budget_ && !viewer.is_paused && context_.access->uses_uplink(peer);
   const BitRate capacity = path.capacity / path.wire_overhead;
   std::vector<uint8_t> limits = admit_last_hop(streams, request.accepts_partial_frames, capacity);
   std::vector<LimitCause> causes(limits.size(), LimitCause::kLastHop);

@@ -102,7 +102,7 @@ void ViewerService::receive_request(TimePoint now, PeerId peer, ViewRequest requ
     viewer.limit_causes.push_back(index < previous_causes.size() ? previous_causes[index] : LimitCause::kLastHop);
     demand_.record_requested_stream(stream);
   }
-  if (context_.access->is_outside(peer) && !(has_large_audience() && admission_.has_outside_budget())) {
+  if (context_.access->uses_uplink(peer) && !(has_large_audience() && admission_.has_outside_budget())) {
     poll_timer_.expire_now();  // The viewers outside the studio are admitted together.
   } else if (context_.is_serving()) {
     if (has_large_audience()) viewer.is_paused = false;
@@ -253,7 +253,7 @@ void ViewerService::update_subscriptions(TimePoint now, PeerId peer, const Nativ
          .weight = get_rank_weight(index),
          .is_ranked = index < request.ranking.size(),
          .accepts_partial_frames = request.accepts_partial_frames,
-         .is_outside = context_.access->is_outside(peer),
+         .is_outside = context_.access->uses_uplink(peer),
          .deadline = status_builder_.get_shorter_deadline(request).value_or(context_.config.deadline),
          .needs_full_quality = request.is_recording && !context_.access->is_outside(peer)});
   }

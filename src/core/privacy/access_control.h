@@ -63,6 +63,7 @@ class AccessControl {
   [[nodiscard]] bool is_permitted(PeerId viewer, SiteId source) const;
   [[nodiscard]] bool is_permitted(PeerId viewer, const DataTrackId& track) const;
   [[nodiscard]] bool is_outside(PeerId viewer) const { return locator_.is_outside(viewer); }
+  [[nodiscard]] bool uses_uplink(PeerId viewer) const { return locator_.uses_uplink(viewer); }
 
  private:
   struct Viewer {

@@ -14,11 +14,14 @@ constexpr Duration kMaxProbeInterval = 700ms;
 // Few probes are fast enough on a busy Wi-Fi, so evidence that is about to expire needs many.
 constexpr Duration kMaxRenewalInterval = 50ms;
 
+bool has_lan_delay(const PathStatus& path) {
+  return path.one_way_delay + path.inbound_delay <= LanEvidence::kMaxRoundTripTime;
+}
+
 }  // namespace
 
 void ViewerLocator::add_viewer(TimePoint now, PeerId peer) {
-  const PathStatus path = context_.transport.get_path_status(peer);
-  const bool is_probably_near = path.one_way_delay + path.inbound_delay <= LanEvidence::kMaxRoundTripTime;
+  const bool is_probably_near = has_lan_delay(context_.transport.get_path_status(peer));
   Viewer& viewer = viewers_[peer];
   viewer.undecided_end_time = is_probably_near ? now + kMaxUndecidedDuration : now;
   const bool was_changed = is_changed_;
@@ -47,11 +50,13 @@ void ViewerLocator::update_viewer(TimePoint now, PeerId peer, Viewer& viewer) {
     if (viewer.location == Location::kInside) viewer.undecided_end_time = now + kMaxUndecidedDuration;
     viewer.ip = address.ip;
     viewer.evidence = {};
+    viewer.lan_delay_time = kDistantPast;
     probe_send_times_.erase(peer);
   }
   const bool is_guest = context_.peers.at(peer).identity.limits != ViewerLimits{};
   const AddressLocation by_address = locate_address(address, is_guest, config.local_networks, config.lan_addresses);
   Location location = Location::kOutside;
+  bool is_on_lan = false;
   if (context_.peers.at(peer).is_edge()) {
     location = Location::kOutside;
   } else if (by_address == AddressLocation::kInside) {
@@ -63,11 +68,16 @@ void ViewerLocator::update_viewer(TimePoint now, PeerId peer, Viewer& viewer) {
       viewer.undecided_end_time = now + kMaxUndecidedDuration;
     if (now < viewer.undecided_end_time) location = Location::kUndecided;
     if (viewer.evidence.is_valid_at(now)) location = Location::kInside;
+    if (location == Location::kOutside && has_lan_delay(context_.transport.get_path_status(peer)))
+      viewer.lan_delay_time = now;
+    is_on_lan = now < viewer.lan_delay_time + LanEvidence::kSampleLifetime;
     start_due_probe(now, peer, viewer);
   }
   const bool was_outside = std::exchange(viewer.location, location) == Location::kOutside;
-  if (was_outside != (location == Location::kOutside)) {
-    context_.transport.set_uplink_charging(peer, !was_outside);
+  is_changed_ |= was_outside != (location == Location::kOutside);
+  const bool uses_uplink = location == Location::kOutside && !is_on_lan;
+  if (std::exchange(viewer.uses_uplink, uses_uplink) != uses_uplink) {
+    context_.transport.set_uplink_charging(peer, uses_uplink);
     is_changed_ = true;
   }
 }
@@ -103,6 +113,10 @@ ViewerLocator::Location ViewerLocator::get_location(PeerId peer) const {
   const Viewer& viewer = viewers_.at(peer);
   const bool has_moved = viewer.ip != get_address(peer).ip;
   return has_moved && viewer.location == Location::kInside ? Location::kUndecided : viewer.location;
+}
+
+bool ViewerLocator::uses_uplink(PeerId viewer) const {
+  return fixed_locations_.contains(viewer) ? is_outside(viewer) : viewers_.at(viewer).uses_uplink;
 }
 
 const SocketAddress& ViewerLocator::get_address(PeerId peer) const {

@@ -4,6 +4,10 @@
 // - a credential without a guest's limits;
 // - a loopback or private address, or one in the subnet of a gateway;
 // - LanEvidence from that address. The round trip reveals a VPN or a tunnel, whose addresses are private too.
+//
+// On a busy Wi-Fi few round trips are that short, but the minimum delays of the two directions still show that the path
+// stays in the site. That is too little for privacy, since it relies on the viewer's clock, and enough to spare the
+// uplink.
 #pragma once
 
 #include <map>
@@ -22,14 +26,16 @@ class ViewerLocator {
     fixed_locations_[peer] = is_inside ? Location::kInside : Location::kOutside;
   }
   void remove_peer(PeerId peer);
-  // Returns whether any result of is_outside has changed since the previous call.
+  // Returns whether any result of is_outside or uses_uplink has changed since the previous call.
   bool poll_changes(TimePoint now);
 
   // Whether `viewer` may receive what is off the air.
   [[nodiscard]] bool is_inside(PeerId viewer) const { return get_location(viewer) == Location::kInside; }
-  // Whether `viewer` is refused, listed and charged as an outside one. While the round trips of a probably near viewer
+  // Whether `viewer` is refused and listed as an outside one. While the round trips of a probably near viewer
   // are measured, at first or after an outage, neither this nor is_inside holds.
   [[nodiscard]] bool is_outside(PeerId viewer) const { return get_location(viewer) == Location::kOutside; }
+  // Whether the frames for `viewer` are charged to the site's uplink. It implies is_outside.
+  [[nodiscard]] bool uses_uplink(PeerId viewer) const;
 
  private:
   enum class Location : uint8_t { kUndecided, kInside, kOutside };
@@ -39,6 +45,8 @@ class ViewerLocator {
     std::array<uint8_t, 16> ip{};  // `evidence` and `location` apply only to this address.
     LanEvidence evidence;
     Location location = Location::kUndecided;
+    TimePoint lan_delay_time = kDistantPast;  // When the minimum delays were last those of a LAN.
+    bool uses_uplink = false;
     TimePoint next_probe_time = kDistantPast;
     Duration probe_interval{};
   };
