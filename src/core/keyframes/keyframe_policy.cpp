@@ -1,5 +1,7 @@
 #include "core/keyframes/keyframe_policy.h"
 
+#include <cmath>
+
 #include "core/forwarding/site_demand.h"
 
 namespace viewcast {
@@ -11,17 +13,23 @@ constexpr Duration kExpectedWaitTime = 250ms;
 constexpr double kHeldBackViewFactor = 1.6;
 // Urgent requests take capacity at any price, so it costs the other viewers with a blank more than its price shows.
 constexpr double kBurstCostFactor = 4;
+// An overdue waiter that has lost more key frames than this still ignores their price, but not the chains that they
+// break.
+constexpr int kMaxOverdueAnswerCount = 1;
 
 }  // namespace
 
-void KeyframeDemand::add_waiter(float weight, bool is_optional, Duration wait_time) {
+void KeyframeDemand::add_waiter(float weight, bool is_optional, Duration wait_time, int answer_count) {
+  weight = std::ldexp(weight, -answer_count);
   // A stream that is still missing then holds up its viewer's whole view change.
-  if (!is_optional && wait_time >= kMaxKeyframeWaitTime) weight = std::max(weight, get_rank_weight(0));
+  const bool is_overdue = !is_optional && wait_time >= kMaxKeyframeWaitTime;
+  if (is_overdue)
+    weight = std::max(weight, std::ldexp(get_rank_weight(0), -std::max(answer_count - kMaxOverdueAnswerCount, 0)));
   weight_ += weight;
   expected_loss_ += weight * (is_optional ? 1 : kHeldBackViewFactor) * to_seconds(wait_time + kExpectedWaitTime) /
                     to_seconds(period_);
   is_optional_ &= is_optional;
-  is_urgent_ |= !is_optional && weight >= get_rank_weight(0);
+  is_urgent_ |= is_overdue || (!is_optional && weight >= get_rank_weight(0));
 }
 
 bool KeyframeDemand::is_request_due(double keyframe_cost, std::optional<Duration> periodic_wait_time) const {

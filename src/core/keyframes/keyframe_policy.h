@@ -20,7 +20,9 @@ class KeyframeDemand {
  public:
   explicit KeyframeDemand(Duration period) : period_(period) {}
 
-  void add_waiter(float weight, bool is_optional, Duration wait_time);
+  // answer_count is the number of recent key frames that have answered this waiter. It has probably lost them, so each
+  // halves its weight.
+  void add_waiter(float weight, bool is_optional, Duration wait_time, int answer_count = 0);
 
   // Changes what the camera is asked for, and not when.
   void require_all_layers() { requires_all_layers_ = true; }

@@ -22,6 +22,8 @@ constexpr double kCachedKeyframeDeadlineShare = 0.6;
 // A peer that needs a track's key frames more often than this probably loses them, so each further one halves its
 // weight.
 constexpr Duration kAnswerMemory = 2s;
+// Without a limit, a minute of lost key frames would devalue the peer's requests for minutes.
+constexpr int kMaxAnswerCount = 5;
 
 }  // namespace
 
@@ -153,7 +155,8 @@ void KeyframeRouter::record_frame(const FrameInfo& info) {
   if (pending.empty()) return;
   for (const auto& [peer, waiter] : pending.mapped().waiters) {
     Answers& answers = answered_requests_[{info.track, peer}];
-    answers.count.add_cost(info.capture_time, kAnswerMemory);
+    if (answers.count.get_backlog(info.capture_time) < kMaxAnswerCount * kAnswerMemory)
+      answers.count.add_cost(info.capture_time, kAnswerMemory);
     if (waiter.is_in_tree && context_.peers.contains(peer)) {
       answers.in_flight_end_time =
           info.capture_time + context_.config.deadline + context_.transport.get_path_status(peer).inbound_delay;
@@ -222,8 +225,8 @@ KeyframeDemand KeyframeRouter::sum_demand(TimePoint now, TrackId track, const Pe
     const auto answers = answered_requests_.find({track, peer});
     const auto failure_count =
         answers == answered_requests_.end() ? 0 : answers->second.count.get_backlog(now) / kAnswerMemory;
-    demand.add_waiter(std::ldexp(waiter.request.weight, -static_cast<int>(failure_count)), waiter.request.is_optional,
-                      now - waiter.start_time);
+    demand.add_waiter(waiter.request.weight, waiter.request.is_optional, now - waiter.start_time,
+                      static_cast<int>(failure_count));
     if (waiter.request.kind == KeyframeRequestKind::kJoint) demand.require_all_layers();
   }
   return demand;

@@ -33,5 +33,12 @@ TEST(KeyframePolicyTest, BlankIsBoundedAtAnyPrice) {
   EXPECT_EQ(make_demand(0.1F, false, 600ms).get_expected_loss(), make_demand(1, false, 600ms).get_expected_loss());
 }
 
+TEST(KeyframePolicyTest, AnOverdueWaiterThatKeepsLosingKeyFramesIgnoresTheirPriceButJustifiesLessLoss) {
+  KeyframeDemand demand(67ms);
+  demand.add_waiter(1, /*is_optional=*/false, kMaxKeyframeWaitTime, /*answer_count=*/4);
+  EXPECT_TRUE(demand.is_request_due(1000, 1s));
+  EXPECT_LT(demand.get_expected_loss(), make_demand(1, false, kMaxKeyframeWaitTime).get_expected_loss() / 4);
+}
+
 }  // namespace
 }  // namespace viewcast
