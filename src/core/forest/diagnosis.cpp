@@ -210,6 +210,12 @@ RefusalDetail explain_excess_delay(SiteId source, SiteId receiver, const Measure
   return RefusalDetail::make_excess_delay(source, receiver, delay.publish_delay, path_delay, limit);
 }
 
+std::optional<QuotedBottleneck> find_bottleneck(const SiteState& site, SiteId parent) {
+  const Quote* quote = find_quote(site, parent);
+  if (quote == nullptr) return std::nullopt;
+  return QuotedBottleneck{describe_bottleneck(site, parent, *quote), quote->get_capacity()};
+}
+
 std::optional<TrackStatus> find_path_fault(const SiteState& site, const TreeNode& node) {
   const std::optional min_delay = get_min_delay(site, node.track.site, node.descriptor);
   if (!min_delay) return TrackStatus{StreamState::kUnreachable, describe_missing_route(site, node)};

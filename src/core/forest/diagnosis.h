@@ -16,6 +16,9 @@ struct MeasuredDelay {
 // remainder proves that the path is too long.
 RefusalDetail explain_excess_delay(SiteId source, SiteId receiver, const MeasuredDelay& delay, Duration limit);
 
+// Empty without a quote of `parent`.
+std::optional<QuotedBottleneck> find_bottleneck(const SiteState& site, SiteId parent);
+
 // The refusal that holds whatever capacity there is: the source is down, or no path from it is fast enough.
 std::optional<TrackStatus> find_path_fault(const SiteState& site, const TreeNode& node);
 

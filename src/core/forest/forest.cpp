@@ -456,6 +456,10 @@ SiteId Forest::get_parent(TrackId track) const {
   return node != nullptr && node->subscription.is_active() ? node->subscription.get_request()->parent : SiteId::kNone;
 }
 
+std::optional<QuotedBottleneck> Forest::find_parent_bottleneck(TrackId track) const {
+  return find_bottleneck(implementation_->site_, get_parent(track));
+}
+
 bool Forest::is_awaiting_admission(TrackId track, SiteId site) const {
   return implementation_->router_.is_awaiting_admission(track, site);
 }

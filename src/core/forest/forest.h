@@ -84,6 +84,8 @@ class Forest {
   [[nodiscard]] bool has_recent_source_frames(StreamId stream) const;
   // SiteId::kNone without a parent.
   [[nodiscard]] SiteId get_parent(TrackId track) const;
+  // Empty without a quote of get_parent.
+  [[nodiscard]] std::optional<QuotedBottleneck> find_parent_bottleneck(TrackId track) const;
   // At the source: the price of the capacity that one more key frame takes on the known edges of the track's tree, in
   // frames times 1 / rank.
   [[nodiscard]] float get_keyframe_cost(TrackId track) const;

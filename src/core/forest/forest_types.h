@@ -89,6 +89,14 @@ struct TrackStatus {
   static auto tie_fields(auto& self) { return std::tie(self.state, self.detail); }
 };
 
+// The uplink of a parent or its link to this site, whichever its quote states to be slower.
+struct QuotedBottleneck {
+  RefusalDetail resource;
+  BitRate frame_capacity;  // Without headers and parity.
+
+  bool operator==(const QuotedBottleneck&) const = default;
+};
+
 // An idle link has a heartbeat every second, and is down after this time without a packet.
 inline constexpr Duration kIdleSilenceTimeout = 1100ms;
 

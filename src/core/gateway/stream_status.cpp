@@ -42,6 +42,15 @@ std::optional<TrackStatus> find_excess_delay(SiteId source, const SiteLayer& lay
           : RefusalDetail::make_no_frames(source, viewer.site, 0s)};
 }
 
+// The sum of path_delay and transfer_time, if only transfer_time makes it exceed `deadline`.
+std::optional<Duration> find_excess_transfer_delay(Duration path_delay, Duration transfer_time, Duration period,
+                                                   Duration deadline) {
+  const Duration delay = path_delay + transfer_time;
+  // A hop that carries a key frame in a quarter of a period is ample, so the distance is the cause.
+  if (delay <= deadline || path_delay > deadline || transfer_time < period / 4) return std::nullopt;
+  return std::chrono::ceil<ReportedDelay>(delay);
+}
+
 // The refusal if the fastest route and the transfer of a key frame over the last hop exceed the viewer's deadline. The
 // gateway then drops every key frame, although the track's rate may fit.
 std::optional<TrackStatus> find_slow_last_hop(const SiteLayer& layer, const ViewerConstraints& viewer) {
@@ -49,14 +58,36 @@ std::optional<TrackStatus> find_slow_last_hop(const SiteLayer& layer, const View
     return std::nullopt;
   const Duration path_delay = layer.descriptor->publish_delay + layer.route_delay;
   const Duration transfer_time = viewer.last_hop_capacity.get_transfer_time(layer.descriptor->burst_size);
-  const Duration delay = path_delay + transfer_time;
   const Duration deadline = viewer.deadline.value_or(viewer.space_deadline);
-  // A hop that carries a key frame in a quarter of a period is ample, so the distance is the cause.
-  if (delay <= deadline || path_delay > deadline || transfer_time < layer.descriptor->period / 4) return std::nullopt;
-  return TrackStatus{StreamState::kNoBandwidth,
-                     RefusalDetail::make_slow_transfer(
-                         RefusalDetail::make_last_hop_full(viewer.site, round_rate(viewer.last_hop_capacity)),
-                         std::chrono::ceil<ReportedDelay>(delay), deadline)};
+  const std::optional delay = find_excess_transfer_delay(path_delay, transfer_time, layer.descriptor->period, deadline);
+  if (!delay) return std::nullopt;
+  return TrackStatus{
+      StreamState::kNoBandwidth,
+      RefusalDetail::make_slow_transfer(
+          RefusalDetail::make_last_hop_full(viewer.site, round_rate(viewer.last_hop_capacity)), *delay, deadline)};
+}
+
+// The parent's bottleneck, if the key frames of required_layers miss the viewer's own deadline only for their transfer
+// time there. The Forest judges each layer by itself, and by the longest deadline of the site.
+std::optional<RefusalDetail> find_slow_parent(std::span<const SiteLayer> required_layers,
+                                              const ViewerConstraints& viewer) {
+  const SiteLayer& base = required_layers.front();
+  if (!viewer.deadline || !base.parent_bottleneck || !base.has_recent_source_frames) return std::nullopt;
+  double byte_count = 0;
+  bool is_inter_coded = false;
+  for (const SiteLayer& layer : required_layers) {
+    if (layer.descriptor == nullptr) return std::nullopt;
+    is_inter_coded |= layer.descriptor->is_inter_coded;
+    if (layer.parent_bottleneck == base.parent_bottleneck) byte_count += layer.descriptor->burst_size;
+  }
+  if (!is_inter_coded || base.parent_bottleneck->frame_capacity <= BitRate()) return std::nullopt;
+  const Duration path_delay =
+      base.descriptor->publish_delay + base.route_delay + base.clock_margin + forest_parameters::kPlayoutMargin;
+  const std::optional delay =
+      find_excess_transfer_delay(path_delay, base.parent_bottleneck->frame_capacity.get_transfer_time(byte_count),
+                                 base.descriptor->period, *viewer.deadline);
+  if (!delay) return std::nullopt;
+  return RefusalDetail::make_slow_transfer(base.parent_bottleneck->resource, *delay, *viewer.deadline);
 }
 
 TrackStatus restrict_to_viewer(TrackId track, const SiteLayer& layer, const ViewerConstraints& viewer) {
@@ -125,6 +156,10 @@ StreamStatus make_stream_status(StreamId stream, std::span<const SiteLayer> laye
     if (!is_required || !is_worse_state(status.state, result.state)) continue;
     result.state = status.state;
     result.detail = status.detail;
+  }
+  if (result.state == StreamState::kFlowing && result.detail.cause == RefusalCause::kNone) {
+    const std::span required_layers = layers.first(viewer.accepts_partial_frames ? 1 : layers.size());
+    result.detail = find_slow_parent(required_layers, viewer).value_or(result.detail);
   }
   return result;
 }

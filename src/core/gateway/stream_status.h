@@ -12,16 +12,17 @@ namespace viewcast {
 // One layer as the viewer's site has it.
 struct SiteLayer {
   TrackStatus status;
-  const TrackDescriptor* descriptor = nullptr;  // Null until the source has described the stream.
-  Duration arrival_delay{};                     // From capture, of the fastest recent frame; 0 without one.
-  Duration arrival_delay_error{};               // By how much arrival_delay may be too low.
-  Duration route_delay{};                       // Of the fastest path from the source.
-  Duration route_delay_increase{};              // As in Forest.
-  Duration route_delay_error{};                 // As in Forest.
-  Duration clock_margin{};                      // By how much route_delay may be too low.
-  Duration delay_uncertainty{};                 // As in Forest.
-  bool has_recent_source_frames = true;         // As in Forest.
-  bool is_clock_settled = true;                 // False while a suspected clock step widens clock_margin.
+  const TrackDescriptor* descriptor = nullptr;        // Null until the source has described the stream.
+  Duration arrival_delay{};                           // From capture, of the fastest recent frame; 0 without one.
+  Duration arrival_delay_error{};                     // By how much arrival_delay may be too low.
+  Duration route_delay{};                             // Of the fastest path from the source.
+  Duration route_delay_increase{};                    // As in Forest.
+  Duration route_delay_error{};                       // As in Forest.
+  Duration clock_margin{};                            // By how much route_delay may be too low.
+  Duration delay_uncertainty{};                       // As in Forest.
+  std::optional<QuotedBottleneck> parent_bottleneck;  // As in Forest.
+  bool has_recent_source_frames = true;               // As in Forest.
+  bool is_clock_settled = true;                       // False while a suspected clock step widens clock_margin.
 };
 
 struct ViewerConstraints {

@@ -81,6 +81,7 @@ StreamStatus ViewStatusBuilder::get_stream_status(TimePoint now, StreamId stream
       layer.is_clock_settled = !context_.unsettled_clock_sites.contains(stream.site);
       layer.clock_margin = forest.get_clock_margin(stream.site);
       layer.delay_uncertainty = forest.get_delay_uncertainty(stream.site);
+      layer.parent_bottleneck = forest.find_parent_bottleneck(track);
     }
     layer.route_delay = forest.get_route_delay(stream.site);
     layer.route_delay_error = forest.get_route_delay_error(stream.site);

@@ -77,6 +77,26 @@ TEST_F(StreamStatusTest, LastHopThatIsTooSlowForKeyFramesIsNamed) {
   EXPECT_EQ(get_status().state, StreamState::kFlowing);
 }
 
+TEST_F(StreamStatusTest, ParentThatIsTooSlowForWholeKeyFramesWithinTheViewersOwnDeadlineIsNamed) {
+  descriptor.is_inter_coded = true;
+  descriptor.burst_size = 10'000;
+  descriptor.period = 67ms;
+  const BitRate capacity = BitRate::from_mbps(2);
+  for (SiteLayer& layer : layers) {
+    layer.route_delay = 70ms;
+    layer.parent_bottleneck = {RefusalDetail::make_uplink_full(kSource, capacity), capacity};
+  }
+  viewer.deadline = 200ms;
+  EXPECT_EQ(get_status().state, StreamState::kFlowing);
+  EXPECT_EQ(get_status().detail.cause, RefusalCause::kUplinkFull);
+  EXPECT_EQ(get_status().detail.delay, 220ms);
+  viewer.accepts_partial_frames = true;
+  EXPECT_EQ(get_status().detail, RefusalDetail{});
+  viewer.accepts_partial_frames = false;
+  viewer.deadline = 220ms;
+  EXPECT_EQ(get_status().detail, RefusalDetail{});
+}
+
 TEST_F(StreamStatusTest, PathBeyondTheViewersOwnDeadlineOutweighsAFullUplink) {
   layers[0].status = {StreamState::kNoBandwidth, RefusalDetail::make_uplink_full(kSource, BitRate::from_mbps(80))};
   layers[0].route_delay = 130ms;
