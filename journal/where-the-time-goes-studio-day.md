@@ -17,7 +17,7 @@ The deadline fixes how long the job may take, so a slow path costs points of `vi
 | Lost or late frames, and their broken chains | 1.0 | 1.2 | 1.6 |
 | The crash, and the rest | 0.4 | 0.7 | 0.5 |
 
-Layer 0 accounts for about 0.2 of these points.
+Layer 0 accounts for about 0.2 of these points. Seeds 931 to 950 lose 24 to 41 points, and 32 on average.
 
 The time is that of the frames which viewers got from other studios, in ms. The phases are means, and each figure is the median of the three runs.
 
@@ -69,4 +69,4 @@ Each of the four copies that fit the uplink therefore reaches two or three studi
 its upper layers at that moment, on a nearly empty uplink: its key frames take 50 to 120 ms, and its fastest route leaves them 53.
 
 Without large key frames, the product still loses 11 to 15 points more than the bound, mostly in refusals on full uplinks.
-[routing-plateau.md](routing-plateau.md) separates the causes of those.
+[routing-plateau.md](routing-plateau.md) separates the causes of those, and [key-frame-trees.md](key-frame-trees.md) has two attempts at the rest.
