@@ -213,6 +213,7 @@ PlayoutFrame StreamBuffer::assemble_head() const {
 
 void StreamBuffer::record_delivery(TimePoint now, const PlayoutFrame& frame) {
   queue_.record_delivery();
+  delivered_layer_count_ = frame.get_layer_count();
   std::ranges::for_each(tracks_, &TrackBuffer::break_chain);
   for (size_t layer = 0; layer < frame.get_layer_count(); ++layer) {
     tracks_[layer].record_delivery(frame.frame_number, frame.is_layer_keyframe(layer));
@@ -380,6 +381,8 @@ LayerWait StreamBuffer::get_layer_wait() const {
     const bool is_overtaken = track.get_newest_capture_time() > head.capture_time - (get_period() / 2);
     if (is_overtaken && !track.has_dependent_frames())
       return {.limit = head.capture_time + track.get_latency() + (get_period() * 3 / 2)};
+    if (!is_layer_shown(layer) && std::ranges::none_of(get_used_tracks(), &TrackBuffer::has_dependent_frames))
+      return get_new_layer_wait(track);
     if (is_overtaken && !track.has_intact_chain()) return {};
     // Senders withhold undecodable frames, so only layer 0 tells whether a silent layer has a key frame on its way.
     if (track.awaits_keyframe() && (head.dependent_layer_mask >> layer & 1U) != 0) return {};
@@ -387,6 +390,16 @@ LayerWait StreamBuffer::get_layer_wait() const {
     return {.limit = get_expectation_limit(track), .is_speculative = !is_track_flowing(head.arrival_time, track)};
   }
   return {};
+}
+
+// A joining layer may start with any later frame, and an instant without it is no layer drop. It is therefore awaited
+// only until it is overdue. A frame that arrives after its instant still sets the latency for the next wait.
+LayerWait StreamBuffer::get_new_layer_wait(const TrackBuffer& track) const {
+  const QueuedFrame& head = *get_head();
+  const bool is_flowing = is_track_flowing(head.arrival_time, track);
+  const Duration latency = is_flowing ? std::max(track.get_latency(), track.get_last_latency()) : 0us;
+  const TimePoint overdue_time = std::max(head.arrival_time, head.capture_time + latency) + (get_period() / 2);
+  return {.limit = std::min(get_expectation_limit(track), overdue_time), .is_speculative = !is_flowing};
 }
 
 TickValue StreamBuffer::get_tick_value(TimePoint window_end) const {

@@ -142,6 +142,12 @@ class StreamBuffer {
   [[nodiscard]] bool is_track_flowing(TimePoint now, const TrackBuffer& track) const;
   // Until when the track's next frame is expected, though no part of it has arrived.
   [[nodiscard]] TimePoint get_expectation_limit(const TrackBuffer& track) const;
+  // Whether the stream has been delivered since it was ranked, and its last frame had `layer`.
+  [[nodiscard]] bool is_layer_shown(size_t layer) const {
+    return delivery_time_ >= rank_time_ && layer < delivered_layer_count_;
+  }
+  // For a layer of an intra-coded stream that is not shown, and of which the oldest queued frame has no packet.
+  [[nodiscard]] LayerWait get_new_layer_wait(const TrackBuffer& track) const;
   // Call it before a frame of layer 0 is recorded.
   void detect_pause(uint32_t frame_number, TimePoint capture_time);
   // Gives `frame` its required layers. Returns false if one is incomplete.
@@ -164,6 +170,7 @@ class StreamBuffer {
   FrameQueue queue_;
   TimePoint delivery_time_ = kDistantPast;
   TimePoint delivered_capture_time_ = kDistantPast;
+  size_t delivered_layer_count_ = 0;                // Of the last delivered frame.
   TimePoint consumed_capture_time_ = kDistantPast;  // Of the newest frame that was delivered or dropped.
   // The capture times around the camera's last pause.
   TimePoint pause_start_time_ = kDistantPast;

@@ -60,6 +60,29 @@ TEST_F(LayersTest, AnswersAViewWithLayer0AndThenFallsBackToTheSlowerLayer) {
   EXPECT_EQ(get_layer_counts('A', 8), "12222222");
 }
 
+// Layer 0 of A has 10 frames with a latency of 50 ms. Layer 1 starts with first_tick.
+class JoiningLayerTest : public LayersTest {
+ protected:
+  void run_with_joining_layer(int first_tick, Duration latency) {
+    request_view(0ms, "A");
+    send_layer("A", 0, {.end_tick = 10});
+    send_layer("A", 1, {.first_tick = first_tick, .end_tick = 10, .latency = latency});
+    run_until(get_tick_time(14));
+  }
+};
+
+TEST_F(JoiningLayerTest, AwaitsTheLayerForHalfAPeriod) {
+  run_with_joining_layer(6, 60ms);
+  EXPECT_EQ(get_layer_counts('A', 10), "1111112222");
+  for (const TimedEvent& timed : select_deliveries('A'))
+    EXPECT_LE(timed.time - timed.event.frames.front().capture_time, 84ms);
+}
+
+TEST_F(JoiningLayerTest, AwaitsALayerOnASlowPathOnceAFrameHasShownItsLatency) {
+  run_with_joining_layer(3, 170ms);
+  EXPECT_EQ(get_layer_counts('A', 10), "1111122222");
+}
+
 // B captures 20 ms before A. The upper layers are inter-coded, and frame 4 of A's takes `latency`.
 class LateLayerTest : public LayersTest {
  protected:
