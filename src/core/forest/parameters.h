@@ -32,10 +32,11 @@ inline constexpr float kDetourCostPerSecond = 5;  // Of a whole stream, beyond i
 inline constexpr double kSourceWaitPeriods = 0.5;
 inline constexpr double kRelayWaitPeriods = 0.3;
 // Above this utilization, a rise in rates may leave a standing backlog. A full uplink counts as kCongestionDelay more.
-inline constexpr double kCongestedUtilization = 0.7;
+inline constexpr double kCongestedUtilization = 0.6;
 inline constexpr Duration kCongestionDelay = 60ms;
 // A parent grants a move for speed only up to this utilization. The quotes that its children read are a round trip old.
-inline constexpr double kOptionalClaimUtilization = 0.75;
+// The congestion delay at this limit is 29 ms, so copies with a shorter detour leave and make room for the others.
+inline constexpr double kOptionalClaimUtilization = 0.88;
 inline constexpr double kBaseLayerWaitShare = 0.2;  // Layer 0 is small, and leaves first from a backlog.
 inline constexpr float kScarceStreamPrice = 0.01F;  // The market price of a whole stream that halves the cost of speed.
 

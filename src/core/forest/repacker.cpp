@@ -13,12 +13,12 @@ using namespace forest_parameters;
 
 constexpr Duration kSettleTime = 300ms;  // Until quotes and adverts reflect a new copy.
 constexpr Duration kReviewInterval = 100ms;
-// A move for speed alone is certain at this gain for a whole stream, and less likely in proportion below it.
+// A move for speed is certain at this gain for a whole stream, and less likely in proportion below it.
 constexpr float kCertainSpeedGain = 1.25F;
 constexpr float kMinSpeedMoveProbability = 0.08F;  // For each review.
 // For a whole stream. A move for speed displaces only prefetches, and ends after a few changes of parent.
 constexpr float kMaxSpeedMoveBid = 4 * kPrefetchShare;
-constexpr float kMaxSpeedMoveExcessCount = 1;
+constexpr float kMaxSpeedMoveExcessCount = 2;
 // One outage raises the loss ratio above this for less time.
 constexpr double kMinSteadyLossRatio = 0.02;
 constexpr Duration kMinSteadyLossTime = 2s;
@@ -145,8 +145,12 @@ void review_parent(const SiteState& site, RequestIssuer& issuer, TimePoint now, 
   }
   if (best == nullptr || !issuer.has_budget(now) || site.optional_downlink_rate < node.descriptor.rate) return;
   const float gain = saving - best_cost;
-  const bool is_speed_move = gain <= speed_gain;
-  if (is_speed_move && !draw_speed_move(issuer, node, gain)) return;
+  // A nearly full parent's scarcity cost alone exceeds the move cost, for all its children at once. It therefore
+  // exempts a move neither from the draw nor from the new parent's limit. A price or lost frames exempt it from the
+  // limit.
+  const bool is_mostly_for_speed = speed_gain >= gain - speed_gain;
+  if (is_mostly_for_speed && !draw_speed_move(issuer, node, gain)) return;
+  const bool is_speed_move = speed_gain > 0 && gain <= speed_gain + get_scarcity_cost(node, parent, true);
   const float max_bid = std::max(saving - (best->overhead_cost - best->speed_cost),
                                  speed_gain > 0 ? kMaxSpeedMoveBid * node.rate_share : 0);
   ParentRequest move = make_move_request(site, issuer, now, node, *best, is_speed_move);

@@ -19,10 +19,10 @@ Claim make_optional_claim(Budget* budget, float density, double mbps) {
   return claim;
 }
 
-TEST(AdmissionTest, OptionalClaimsLeaveAQuarterOfTheCapacityToOthers) {
+TEST(AdmissionTest, OptionalClaimsLeave12PercentOfTheCapacityToOthers) {
   Budget budget = make_budget(BitRate::from_mbps(100));
-  std::vector claims{make_claim(&budget, 4, 60), make_optional_claim(&budget, 3, 10),
-                     make_optional_claim(&budget, 2, 10), make_claim(&budget, 1, 25)};
+  std::vector claims{make_claim(&budget, 4, 82), make_optional_claim(&budget, 3, 5), make_optional_claim(&budget, 2, 2),
+                     make_claim(&budget, 1, 11)};
   admit_claims(claims);
   EXPECT_EQ(claims[1].full_budget, nullptr);
   EXPECT_EQ(claims[2].full_budget, &budget);
