@@ -269,6 +269,7 @@ size_t CapacityController::write_feedback(TimePoint now, PathId path_id, Mutable
   } else {
     feedback.is_downlink_full = self.downlink_.is_full(now);
     feedback.burst_limit = self.downlink_.get_peak_rate(now, path.downlink_flow);
+    feedback.probe_limit = self.downlink_.get_probe_limit();
     feedback.has_downlink_decreased = self.downlink_.has_decreased(now);
   }
   path.arrivals.take_reports(feedback);
@@ -297,6 +298,7 @@ bool CapacityController::read_feedback(TimePoint now, PathId path_id, ByteSpan b
   }
   Implementation::apply_burst_limit(now, path, feedback->burst_limit);
   path.probes.set_peer_downlink_full(feedback->is_downlink_full);
+  path.probes.set_rate_limit(feedback->probe_limit);
   if (path.kind == PathKind::kRemote) {
     self.downlink_.record_transit_time(now, path.peer, path.clock.get_peer_site(), path.downlink_flow,
                                        now - feedback->send_time);

@@ -41,6 +41,7 @@ bool DownlinkEstimator::record_packet(DownlinkFlow& flow, DownlinkOverflowDetect
   }
   arrival_time_ = now;
   byte_count_ += wire_size;
+  if (packet.kind == PacketKind::kFrame) epoch_frame_byte_count_ += wire_size;
   if (capacity_ < configured_capacity_) {
     has_epoch_excess_ |= excess_queue_.get_backlog(now) > kQueueTolerance;
     if (!has_epoch_excess_) excess_queue_.add_bytes(now, {.rate = capacity_ / kBusyUtilization}, wire_size);
@@ -145,6 +146,14 @@ std::optional<BitRate> DownlinkEstimator::get_peak_rate(TimePoint now, const Dow
   return policer_.get_peak_rate(now, flow.policed_flow, capacity_ * (1 - kRateTolerance));
 }
 
+// A probe at the limit queues for a tenth of its duration. Below the configured capacity, only a probe that exceeds the
+// estimate may show that the downlink has recovered.
+std::optional<BitRate> DownlinkEstimator::get_probe_limit() const {
+  const BitRate limit = (capacity_ * kRateStepRatio) - frame_rate_;
+  if (limit >= capacity_ || capacity_ < configured_capacity_) return std::nullopt;
+  return std::max(limit, BitRate{});
+}
+
 // The senders drain a queue of their own within a second.
 bool DownlinkEstimator::is_every_path_late(TimePoint now) const {
   return now - late_start_time_ > kSettlingTime && late_peer_ == PeerId::kNone;
@@ -178,6 +187,9 @@ void DownlinkEstimator::close_bin(TimePoint now) {
 void DownlinkEstimator::close_epoch(TimePoint now) {
   mean_rate_ =
       BitRate::from_transfer(static_cast<double>(byte_count_ - epoch_start_byte_count_), now - epoch_start_time_);
+  const BitRate frame_rate =
+      BitRate::from_transfer(static_cast<double>(std::exchange(epoch_frame_byte_count_, 0)), now - epoch_start_time_);
+  frame_rate_ = std::max(frame_rate, frame_rate_ + ((frame_rate - frame_rate_) * kSmoothingGain));
   epoch_start_time_ = now;
   epoch_start_byte_count_ = byte_count_;
   // The bursts of a ramp that has ended in loss prove nothing.

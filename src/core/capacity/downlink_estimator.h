@@ -47,6 +47,8 @@ class DownlinkEstimator {
   [[nodiscard]] bool is_full(TimePoint now) const;
   // The peak rate for the sender of `flow`, if the downlink is policed.
   [[nodiscard]] std::optional<BitRate> get_peak_rate(TimePoint now, const DownlinkFlow& flow) const;
+  // The rate that one sender's probe may add to the frames of all senders, if those limit it.
+  [[nodiscard]] std::optional<BitRate> get_probe_limit() const;
   [[nodiscard]] LineCondition get_condition(TimePoint now) const;
   [[nodiscard]] bool has_decreased(TimePoint now) const;  // In the last few hundred milliseconds.
 
@@ -77,6 +79,8 @@ class DownlinkEstimator {
   uint64_t epoch_start_byte_count_ = 0;
   std::array<BitRate, 5> epoch_peak_rates_{};  // Newest first.
   BitRate mean_rate_;
+  uint64_t epoch_frame_byte_count_ = 0;
+  BitRate frame_rate_;  // Follows an increase at once, and a decrease within about a second.
 
   // Short bursts: a virtual queue that is faster than the estimate fills only if the downlink is faster still.
   VirtualQueue excess_queue_;

@@ -13,6 +13,7 @@ constexpr uint32_t kDownlinkFullFlag = 2;
 constexpr uint32_t kBurstLimitFlag = 4;
 constexpr uint32_t kDownlinkDecreasedFlag = 8;
 constexpr uint32_t kReportCountShift = 4;
+constexpr uint32_t kProbeLimitFlag = 512;  // Above the report count.
 // About 2,000 years. It keeps sums and differences of times far from overflow.
 constexpr Duration kMaxTimeMagnitude{int64_t{1} << 56};
 
@@ -21,9 +22,11 @@ ByteVector encode_newest_reports(const Feedback& feedback, size_t report_count) 
   MessageWriter writer;
   writer.write((report_count << kReportCountShift) | (feedback.is_reply_requested ? kReplyRequestedFlag : 0) |
                (feedback.is_downlink_full ? kDownlinkFullFlag : 0) | (feedback.burst_limit ? kBurstLimitFlag : 0) |
-               (feedback.has_downlink_decreased ? kDownlinkDecreasedFlag : 0));
+               (feedback.has_downlink_decreased ? kDownlinkDecreasedFlag : 0) |
+               (feedback.probe_limit ? kProbeLimitFlag : 0));
   writer.write(feedback.send_time);
   if (feedback.burst_limit) writer.write(*feedback.burst_limit);
+  if (feedback.probe_limit) writer.write(*feedback.probe_limit);
   if (report_count == 0) return writer.take_bytes();
   ArrivalReport later = feedback.reports.back();
   writer.write(later.packet_number & kReportedPacketNumberMask);
@@ -70,7 +73,8 @@ std::optional<Feedback> decode_feedback(ByteSpan block) {
                     .is_downlink_full = (header & kDownlinkFullFlag) != 0,
                     .has_downlink_decreased = (header & kDownlinkDecreasedFlag) != 0};
   if ((header & kBurstLimitFlag) != 0) feedback.burst_limit = read_value<BitRate>(reader);
-  const size_t report_count = header >> kReportCountShift;
+  if ((header & kProbeLimitFlag) != 0) feedback.probe_limit = read_value<BitRate>(reader);
+  const size_t report_count = (header & ~kProbeLimitFlag) >> kReportCountShift;
   if (report_count > kMaxArrivalReports ||
       std::chrono::abs(feedback.send_time.time_since_epoch()) > kMaxTimeMagnitude) {
     return std::nullopt;

@@ -1,9 +1,10 @@
 // The feedback block: arrival times of a few of the peer's packets, and loss counts. The counts are cumulative, so a
 // block is never retransmitted.
 //
-// Its fields, in the compact encoding: the report count times 16 plus four flags; send_time; burst_limit, if flagged.
-// With reports, the newest one's packet_number and lost_count follow, then loss_burst_count, the reports from the
-// newest on as differences, and credit_size unless it is 0. A reader ignores further bytes.
+// Its fields, in the compact encoding: the report count times 16, with four flags below it and one above; send_time;
+// burst_limit and probe_limit, if flagged. With reports, the newest one's packet_number and lost_count follow, then
+// loss_burst_count, the reports from the newest on as differences, and credit_size unless it is 0. A reader ignores
+// further bytes.
 #pragma once
 
 #include <optional>
@@ -37,7 +38,9 @@ struct Feedback {
   bool has_downlink_decreased = false;  // The downlink, not the link, caused the recent queueing.
   uint32_t loss_burst_count = 0;        // The low bits of the number of runs of missing packets.
   std::optional<BitRate> burst_limit;   // The peak rate that the block's sender can receive on this path.
-  std::vector<ArrivalReport> reports;   // Oldest first, at most kMaxArrivalReports.
+  // The most that a probe may add to this path's rate without filling the queue of the downlink of the block's sender.
+  std::optional<BitRate> probe_limit;
+  std::vector<ArrivalReport> reports;  // Oldest first, at most kMaxArrivalReports.
   size_t credit_size = 0;  // The bytes after the newest reported packet to which burst_limit does not apply.
 };
 

@@ -34,8 +34,17 @@ bool is_idle(TimePoint now, const Path& path) {
   return now - path.log.get_frame_send_time() > kIdleTimeout;
 }
 
-bool is_probe_possible(const Path& path) {
-  return path.probes.is_probe_allowed() && path.clock.is_ready() && !path.link.arbiter.has_responsive_traffic();
+// Such a probe would fill the queue of the peer's downlink, and the estimate already exceeds what other senders leave
+// of that downlink. A new path is probed nevertheless, since its prior may be far too high.
+bool exceeds_probe_limit(TimePoint now, const Uplink& uplink, const Path& path) {
+  const std::optional<BitRate> limit = path.probes.get_rate_limit();
+  const bool is_new = !path.link.arbiter.is_measured() && path.probes.needs_initial_probe(/*is_link_measured=*/false);
+  return limit && !is_new && get_path_capacity(uplink, path) > path.log.get_mean_rate(now) + *limit;
+}
+
+bool is_probe_possible(TimePoint now, const Uplink& uplink, const Path& path) {
+  return path.probes.is_probe_allowed() && path.clock.is_ready() && !path.link.arbiter.has_responsive_traffic() &&
+         !exceeds_probe_limit(now, uplink, path);
 }
 
 // When the last probe has been reported and fitted.
@@ -53,7 +62,7 @@ TimePoint get_link_probe_time(TimePoint now, const Uplink& uplink, const Path& p
                               BitRate earlier_rate) {
   const bool is_local = path.kind == PathKind::kLocal;
   const CapacityArbiter& link = path.link.arbiter;
-  if (!is_probe_possible(path) || (is_local && !link.is_measured())) return kNever;
+  if (!is_probe_possible(now, uplink, path) || (is_local && !link.is_measured())) return kNever;
   const BitRate capacity = path.link.arbiter.get_rate();
   const bool is_limiting = path.log.get_mean_rate(now) > capacity * kBusyUtilization;
   if (!is_local && !is_limiting && is_ample(uplink, capacity)) return kNever;
@@ -85,10 +94,10 @@ Duration get_uplink_probe_interval(TimePoint now, const CapacityArbiter& uplink)
 }
 
 // The widest link shows the uplink best.
-Path* select_uplink_probe_path(const Uplink& uplink) {
+Path* select_uplink_probe_path(TimePoint now, const Uplink& uplink) {
   Path* widest = nullptr;
   for (Path* path : uplink.paths) {
-    if (is_probe_possible(*path) &&
+    if (is_probe_possible(now, uplink, *path) &&
         (widest == nullptr || path->link.arbiter.get_rate() > widest->link.arbiter.get_rate())) {
       widest = path;
     }
@@ -171,7 +180,7 @@ void Prober::start_next_probe(TimePoint now, Uplink& uplink, std::span<Path* con
       (uplink.arbiter.needs_probe() && (is_uplink_busy || !is_ample(uplink, uplink.arbiter.get_rate()))) ||
       now - std::max(uplink_probe_time_, uplink.arbiter.get_confirmed_time()) >
           get_uplink_probe_interval(now, uplink.arbiter);
-  if (Path* widest = is_uplink_due && !is_shared ? select_uplink_probe_path(uplink) : nullptr;
+  if (Path* widest = is_uplink_due && !is_shared ? select_uplink_probe_path(now, uplink) : nullptr;
       widest != nullptr && now >= get_result_time(*widest) && now >= uplink.arbiter.get_evidence_time()) {
     path_ = widest;
     uplink_probe_time_ = now;

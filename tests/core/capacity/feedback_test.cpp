@@ -48,6 +48,17 @@ TEST(FeedbackTest, RoundTripsAcrossTheWrapOfItsCounters) {
   expect_newest_reports(*decoded, feedback);
 }
 
+TEST(FeedbackTest, CarriesAProbeLimitWithAnyNumberOfReports) {
+  for (const size_t report_count : {size_t{0}, kMaxArrivalReports}) {
+    Feedback feedback = make_feedback(report_count, 1, 1ms, 0);
+    EXPECT_FALSE(decode_feedback(encode_feedback(feedback)).value().probe_limit);
+    feedback.probe_limit = BitRate::from_mbps(50);
+    const Feedback decoded = decode_feedback(encode_feedback(feedback)).value();
+    EXPECT_EQ(decoded.probe_limit, feedback.probe_limit);
+    EXPECT_EQ(decoded.reports.size(), report_count);
+  }
+}
+
 TEST(FeedbackTest, AReportWithoutLossTakesTwoBytes) {
   EXPECT_EQ(encode_feedback(make_feedback(7, 20, 5ms, 0)).size() - encode_feedback(make_feedback(6, 20, 5ms, 0)).size(),
             2U);

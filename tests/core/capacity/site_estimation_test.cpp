@@ -173,6 +173,50 @@ TEST(DownlinkTest, AHalvedDownlinkIsFoundByItsReceiver) {
   EXPECT_GT(network.get_downlink_mbps(0), 360);
 }
 
+// Site 1 is an idle relay, whose links to the other sites are wider than their downlinks. From 3 s on, sites 2 to 4
+// fill 58% of the downlink of site 0.
+class RelayProbeTest : public ::testing::Test {
+ protected:
+  RelayProbeTest() {
+    scenario_.sites[1].uplink_mbps = scenario_.sites[1].downlink_mbps = 20'000;
+    for (scenario::Link& link : scenario_.links) {
+      if (link.site_indexes[0] == 1 || link.site_indexes[1] == 1) link.settings.mbps = 800;
+    }
+  }
+
+  static void start_streams(TestNetwork& network) {
+    network.run_until(3);
+    for (size_t peer = 2; peer < kSiteCount; ++peer) {
+      network.get_flow(peer, 0).demand = 5;
+      network.get_flow(peer, 0).has_spread_phases = true;
+    }
+  }
+
+  scenario::Scenario scenario_ = make_sites();
+};
+
+TEST_F(RelayProbeTest, NoProbeExceedsWhatFramesLeaveOfADownlink) {
+  TestNetwork network(scenario_);
+  start_streams(network);
+  network.run_until(5);
+  network.reset_statistics();
+  network.run_until(25);
+  EXPECT_EQ(network.get_flow(1, 0).probe_byte_count, 0);
+  EXPECT_GT(network.get_flow(1, 2).probe_byte_count, 0);
+}
+
+TEST_F(RelayProbeTest, AnIdleLinkRecoversToWhatFramesLeaveOfADownlink) {
+  scenario_.links.front().settings.mbps = 40;
+  scenario_.events.push_back(
+      {.time_s = 8, .action = scenario::SetLink{.site_indexes = {1, 0}, .change = {{{&LinkSettings::mbps, 800}}}}});
+  TestNetwork network(scenario_);
+  start_streams(network);
+  network.run_until(8);
+  EXPECT_LT(network.get_link_mbps(1, 0), 50);
+  network.run_until(30);
+  EXPECT_GT(network.get_link_mbps(1, 0), 160);
+}
+
 TEST(MeshTest, SchedulingNoiseAndPausesOnAmpleLinksEvictNoStream) {
   scenario::Scenario scenario = make_sites({.mbps = 1000, .jitter_ms = 5});
   for (scenario::Site& site : scenario.sites) site.uplink_mbps = site.downlink_mbps = 2000;
