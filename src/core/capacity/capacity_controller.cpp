@@ -426,6 +426,10 @@ std::optional<Duration> CapacityController::get_max_turn_interval(TimePoint now)
 }
 
 BitRate CapacityController::get_downlink_capacity() const {
+  return implementation_->received_control_.get_net_capacity(implementation_->downlink_.get_usable_capacity());
+}
+
+BitRate CapacityController::get_admissible_downlink_capacity() const {
   return implementation_->received_control_.get_net_capacity(implementation_->downlink_.get_admissible_capacity());
 }
 

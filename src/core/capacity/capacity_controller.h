@@ -108,6 +108,8 @@ class CapacityController {
   // What packets of kind kFrame may use.
   [[nodiscard]] BitRate get_uplink_capacity() const;
   [[nodiscard]] BitRate get_downlink_capacity() const;
+  // The part of it that the mean rates of streams may fill. See DownlinkHeadroom.
+  [[nodiscard]] BitRate get_admissible_downlink_capacity() const;
   // The capacity of `path`, or without a path of the uplink, less the rate that drains a standing send backlog.
   [[nodiscard]] BitRate get_admissible_capacity(TimePoint now, std::optional<PathId> path) const;
   // Of the fullest bottleneck of a kRemote path. 1 if other traffic or the peer has a use for the rest.

@@ -12,6 +12,8 @@ constexpr int kEpochsPerStep = 3;
 constexpr BitRate kMinObservableCapacity = BitRate::from_mbps(4);
 // A sender's pacing causes no more, in its uplink and its link together.
 constexpr Duration kStandingDelay = 2 * kPacedBacklog;
+// Little is left of a typical router's queue of 50 ms, and a longer one makes frames late.
+constexpr Duration kLongQueueDelay = 35ms;
 
 }  // namespace
 
@@ -22,6 +24,7 @@ DownlinkEstimator::DownlinkEstimator(BitRate configured_capacity) : configured_c
 bool DownlinkEstimator::record_packet(DownlinkFlow& flow, DownlinkOverflowDetector::Packet packet) {
   const TimePoint now = packet.arrival_time;
   const size_t wire_size = packet.wire_size;
+  standing_lost_count_ += packet.lost_count;
   // The queue of a downlink that delays every packet is long enough to be measured by its delay.
   if (late_start_time_ != kNever) packet.lost_count = 0;
   if (const auto overflow = overflow_detector_.record_packet(flow.overflow_flow, packet, capacity_))
@@ -101,7 +104,12 @@ void DownlinkEstimator::record_transit_time(TimePoint now, PeerId peer, SiteId s
     first_late_site_ = site;
   }
   if (site != first_late_site_) ++other_late_count_;
-  if (now - standing_start_time_ < kTimestampInterval || other_late_count_ < 2) return;
+  if (other_late_count_ < 2) return;
+  // The queue that follows a decrease of the capacity says nothing about bursts.
+  const bool is_busy = frame_rate_ > capacity_ * kBusyUtilization && now - decrease_time_ > kLongWindow;
+  if (is_busy && (queue_delay >= kLongQueueDelay || standing_lost_count_ >= kMinPacketCount / 2))
+    headroom_.record_congestion(now);
+  if (now - standing_start_time_ < kTimestampInterval) return;
   const BitRate rate =
       BitRate::from_transfer(static_cast<double>(byte_count_ - standing_start_byte_count_), now - standing_start_time_);
   // Arrivals from a queue of their own are even. Faster bursts show that other traffic fills the gaps between them.
@@ -109,6 +117,7 @@ void DownlinkEstimator::record_transit_time(TimePoint now, PeerId peer, SiteId s
   if (!is_shared && rate < capacity_ * (1 - kRateTolerance)) {
     set_capacity(rate);
     decrease_time_ = now;
+    headroom_ = {};
     epoch_peak_rates_.fill(BitRate{});
   }
   restart_standing_queue(now);
@@ -134,8 +143,12 @@ void DownlinkEstimator::set_capacity(BitRate capacity) {
 }
 
 // The peak rates follow the senders' past traffic and not the ranks, so each needs room above its sender's demand.
-BitRate DownlinkEstimator::get_admissible_capacity() const {
+BitRate DownlinkEstimator::get_usable_capacity() const {
   return byte_count_ > 0 && policer_.is_active(arrival_time_) ? capacity_ / kRateStepRatio : capacity_;
+}
+
+BitRate DownlinkEstimator::get_admissible_capacity() const {
+  return std::min(get_usable_capacity(), capacity_ * (1 - headroom_.get_share(arrival_time_)));
 }
 
 bool DownlinkEstimator::is_full(TimePoint now) const {
@@ -224,6 +237,7 @@ void DownlinkEstimator::restart_standing_queue(TimePoint now) {
   standing_start_time_ = now;
   standing_start_byte_count_ = byte_count_;
   other_late_count_ = 0;
+  standing_lost_count_ = 0;
 }
 
 }  // namespace viewcast

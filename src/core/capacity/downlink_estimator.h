@@ -9,6 +9,7 @@
 
 #include "core/capacity/base_transit_time.h"
 #include "core/capacity/capacity_types.h"
+#include "core/capacity/downlink_headroom.h"
 #include "core/capacity/downlink_overflow_detector.h"
 #include "core/capacity/downlink_policer.h"
 #include "core/capacity/virtual_queue.h"
@@ -42,7 +43,8 @@ class DownlinkEstimator {
   void set_configured_capacity(BitRate capacity);
 
   [[nodiscard]] BitRate get_capacity() const { return capacity_; }
-  [[nodiscard]] BitRate get_admissible_capacity() const;
+  [[nodiscard]] BitRate get_usable_capacity() const;      // At the peak rates of a policed downlink.
+  [[nodiscard]] BitRate get_admissible_capacity() const;  // Without the DownlinkHeadroom.
   [[nodiscard]] BitRate get_configured_capacity() const { return configured_capacity_; }
   [[nodiscard]] bool is_full(TimePoint now) const;
   // The peak rate for the sender of `flow`, if the downlink is policed.
@@ -95,7 +97,9 @@ class DownlinkEstimator {
   uint64_t standing_start_byte_count_ = 0;
   SiteId first_late_site_ = SiteId::kNone;  // Both gateways of one site may be late in the link that they share.
   int other_late_count_ = 0;
+  int64_t standing_lost_count_ = 0;
 
+  DownlinkHeadroom headroom_;
   DownlinkPolicer policer_;
   DownlinkOverflowDetector overflow_detector_;
   // The run of late packets, which unlike the one above no gap in arrivals ends.

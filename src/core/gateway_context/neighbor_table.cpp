@@ -121,7 +121,7 @@ void NeighborTable::advance(TimePoint now) {
                        (1 - context_.outside_viewer_share - context_.browser_uplink_share) -
                    context_.edge_reserved_rate,
                BitRate()),
-      context_.transport.get_downlink_capacity());
+      context_.transport.get_admissible_downlink_capacity());
   for (auto& [site, neighbor] : neighbors_) {
     if (neighbor.link.peer != PeerId::kNone) update_link_activity(now, site, neighbor);
     // Without a link, polling is what notices that the peer is reachable again.

@@ -386,6 +386,10 @@ BitRate Transport::get_downlink_capacity() const {
   return implementation_->capacity.get_downlink_capacity();
 }
 
+BitRate Transport::get_admissible_downlink_capacity() const {
+  return implementation_->capacity.get_admissible_downlink_capacity();
+}
+
 LineCondition Transport::get_uplink_condition() const {
   return implementation_->capacity.get_condition(std::nullopt);
 }

@@ -155,6 +155,7 @@ class Transport final : public Endpoint {
   // What frames may use, after control traffic. Like PathStatus::capacity, it is lower while a backlog stands.
   [[nodiscard]] BitRate get_uplink_capacity() const;
   [[nodiscard]] BitRate get_downlink_capacity() const;
+  [[nodiscard]] BitRate get_admissible_downlink_capacity() const;
   [[nodiscard]] LineCondition get_uplink_condition() const;
   [[nodiscard]] LineCondition get_downlink_condition() const;
   // Bytes that another gateway of the site has just sent through the uplink. The pacer leaves room for them.
