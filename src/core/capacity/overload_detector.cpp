@@ -113,6 +113,21 @@ bool is_bottleneck_known(const Uplink& uplink, const Path& path, const SampleInt
                                               diagnose_queue(uplink, path, interval).is_uplink);
 }
 
+// Beside such loss, small packets and retransmissions make arrivals uneven. No repair covers it either, so a lower rate
+// costs nothing if the route has only become longer and lossy.
+bool has_majority_loss(const SampleInterval& interval) {
+  return interval.get_send_span() >= kShortWindow && 2 * interval.get_lost_count() > interval.get_packet_count();
+}
+
+std::optional<SampleInterval> find_overflow(const Uplink& uplink, const Path& path, TimePoint evidence_time) {
+  const auto shortest = find_queued_interval(path, evidence_time, [&](const SampleInterval& interval) {
+    return path.loss.is_excess_loss(interval.get_packet_count(), interval.get_lost_count());
+  });
+  if (!shortest || is_bottleneck_known(uplink, path, *shortest)) return shortest;
+  const auto lasting = find_queued_interval(path, evidence_time, has_majority_loss);
+  return lasting && !contains_outage(path, *lasting) ? lasting : std::nullopt;
+}
+
 // Whether the packets arrived much more slowly than they were sent.
 bool has_large_deficit(const SampleInterval& interval) {
   return interval.get_arrival_span() > interval.get_send_span() * kRateStepRatio;
@@ -146,6 +161,7 @@ Duration respond_to_overload(TimePoint now, Path& path, Uplink& uplink, const Sa
     // In a queue that it shares, a path's delivery rate is only its present share. That is still better evidence than
     // a prior, which would afterwards count as measured.
     const bool is_own_queue = path.kind == PathKind::kLocal || interval.has_even_arrivals() ||
+                              has_majority_loss(interval) ||
                               ((has_large_deficit(interval) || !arbiter.is_measured()) && is_loaded(path, interval));
     const BitRate min_capacity = is_own_queue ? BitRate{} : arbiter.get_rate() / kRateStepRatio;
     arbiter.record_delivery_rate(now, std::max(capacity, min_capacity), now + backlog);
@@ -299,10 +315,7 @@ void OverloadDetector::examine_path(TimePoint now, Path& path, Uplink& uplink, D
     arbiter->record_persistent_loss(now);
   }
   const TimePoint evidence_time = get_evidence_time(uplink, path);
-  const auto overflow = find_queued_interval(path, evidence_time, [&](const SampleInterval& interval) {
-    return path.loss.is_excess_loss(interval.get_packet_count(), interval.get_lost_count());
-  });
-  if (overflow && is_bottleneck_known(uplink, path, *overflow)) {
+  if (const std::optional overflow = find_overflow(uplink, path, evidence_time)) {
     drain_test_.reset();
     if (const auto test = std::exchange(refill_test_, std::nullopt)) {
       (test->is_uplink ? uplink : path.link).arbiter.defer_admission_change(now, now);
