@@ -22,6 +22,7 @@ constexpr float kMaxSpeedMoveExcessCount = 2;
 // One outage raises the loss ratio above this for less time.
 constexpr double kMinSteadyLossRatio = 0.02;
 constexpr Duration kMinSteadyLossTime = 2s;
+constexpr Duration kLateRelayTimeout = 30s;
 
 // Comparable with Candidate::overhead_cost, less its speed_cost.
 float get_present_cost(const SiteState& site, const TreeNode& node, const ParentRequest& request,
@@ -78,6 +79,17 @@ bool detect_steady_loss(TimePoint now, TreeNode& node) {
   return true;
 }
 
+// A relay's predicted delay stays as it was, so only the measured one can keep the node from returning there.
+void record_late_relay(TimePoint now, TreeNode& node, SiteId parent) {
+  if (parent == node.track.site || node.position.arrival_delay <= node.demand.deadline_delay) return;
+  node.losses.late_relay = parent;
+  node.losses.late_time = now;
+}
+
+bool was_late_relay(TimePoint now, const TreeNode& node, SiteId site) {
+  return site == node.losses.late_relay && now < node.losses.late_time + kLateRelayTimeout;
+}
+
 bool may_move_for_speed(const TreeNode& node, const Candidate& candidate, float displaced_value) {
   return displaced_value <= kMaxSpeedMoveBid * node.rate_share && candidate.site != node.losses.lossy_parent &&
          node.changes.count_excess_changes() <= kMaxSpeedMoveExcessCount;
@@ -122,12 +134,15 @@ void review_parent(const SiteState& site, RequestIssuer& issuer, TimePoint now, 
   const float loss_cost = node.demand.value * static_cast<float>(node.subscription.get_meter().get_loss_ratio());
   const float saving = present_cost + loss_cost + request.answer.cost.get_value() - get_move_cost(node);
   const bool is_lossy = detect_steady_loss(now, node);
+  record_late_relay(now, node, request.parent);
   const std::vector<Candidate> candidates = find_candidates(site, now, node);
   const Candidate* best = nullptr;
   float best_cost = saving;
   float speed_gain = 0;  // The part of the best candidate's gain.
   for (const Candidate& candidate : candidates) {
-    if (candidate.site == request.parent || !has_level_between(node, candidate.parent_position.level)) continue;
+    if (candidate.site == request.parent || !has_level_between(node, candidate.parent_position.level) ||
+        was_late_relay(now, node, candidate.site))
+      continue;
     record_fallback(site, node, candidate);
     // A displaced copy is interrupted even if it finds another parent, so a move counts its whole value.
     const float displaced_value = merges_copies(candidate) || is_bypass(site, node, request, candidate)

@@ -77,6 +77,8 @@ struct ParentReview {
 struct LossHistory {
   TimePoint start_time = kNever;        // Since when the present parent loses frames.
   SiteId lossy_parent = SiteId::kNone;  // The last one that did so for long.
+  SiteId late_relay = SiteId::kNone;    // The last parent but the source whose frames missed every deadline.
+  TimePoint late_time = kDistantPast;
 };
 
 struct TreeNode {

@@ -292,7 +292,10 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
       parts_.cameras.record_frame(now, info, parts_.grid.get_tick_offset(info.capture_time));
     }
     if (!context_.is_serving()) return;
-    context_.forest->record_frame(now, context_.peers.at(peer).site, info);
+    const SiteId sender = context_.peers.at(peer).site;
+    FrameInfo judged_info = info;
+    if (sender != info.track.site) judged_info.clock_error += parts_.time.compute_detour_error(*frame);
+    context_.forest->record_frame(now, sender, judged_info);
     if (!is_decodable) parts_.keyframes.request_for_subscribers(now, info);
   }
 

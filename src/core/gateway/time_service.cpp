@@ -6,6 +6,8 @@
 
 #include "core/privacy/access_control.h"
 
+#include "core/wire/frame_envelope.h"
+
 namespace viewcast {
 namespace {
 
@@ -335,6 +337,23 @@ void TimeService::update_deadline_margins() {
     deadline_margin_ =
         std::max(deadline_margin_,
                  std::min(bound.error, clock_.reference.is_trusted() ? clock_.reference.error : kMaxClockError));
+}
+
+Duration TimeService::compute_detour_error(const Frame& frame) const {
+  const FrameInfo& info = frame.get_info();
+  const auto margin = deadline_margins_.find(info.track.site);
+  if (margin == deadline_margins_.end() || margin->second <= kAsymmetryMargin) return 0us;
+  const std::optional content = parse_enveloped_payload(frame.get_bytes());
+  if (!content) return 0us;
+  const CaptureStamp& stamp = content->envelope.site_stamp;
+  for (const PeerId peer : std::views::keys(recipients_)) {
+    const ClockSession& session = mesh_.get_session(peer);
+    if (session.get_site() != info.track.site || session.get_report().clock_id != stamp.clock_id) continue;
+    const PeerClock* clock = context_.transport.find_peer_clock(peer);
+    const Duration error = clock == nullptr ? 0us : info.capture_time - clock->to_local_time(stamp.capture_time);
+    return error > kAsymmetryMargin ? std::min(error, kMaxClockError) : 0us;
+  }
+  return 0us;
 }
 
 void TimeService::send_clock(TimePoint now, PeerId client) {

@@ -35,6 +35,9 @@ class TimeService {
   // has a session, and their median for any other.
   [[nodiscard]] const std::map<SiteId, Duration>& get_deadline_margins() const { return deadline_margins_; }
   [[nodiscard]] Duration get_deadline_margin() const { return deadline_margin_; }
+  // By how much more that is for the complete `frame`, because the offsets of its relays add up to another offset than
+  // that of the session with its source. 0 within kAsymmetryMargin, and without such a session.
+  [[nodiscard]] Duration compute_detour_error(const Frame& frame) const;
   // As in ClockMesh.
   [[nodiscard]] std::map<SiteId, Duration> compute_delay_errors() const {
     return mesh_.compute_delay_errors(clock_.reference);
