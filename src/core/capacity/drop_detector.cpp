@@ -123,6 +123,19 @@ std::optional<DropFit> fit_drops(std::span<const UplinkTrain> trains, BitRate cu
                  .is_from_overshoot = 2 * sum_trains(trains, false).lost_byte_count < totals.lost_byte_count};
 }
 
+// A bucket that was empty before the first of `trains` has dropped packets at every backlog, so it shows no threshold.
+std::optional<DropFit> fit_empty_bucket(std::span<const UplinkTrain> trains, BitRate current_rate) {
+  const Totals totals = sum_trains(trains, true);
+  if (2 * totals.lost_byte_count <= totals.byte_count) return std::nullopt;
+  const std::optional<BitRate> rate = measure_rate(trains, current_rate);
+  if (!rate || !is_lasting_overload(trains, *rate)) return std::nullopt;
+  return DropFit{.rate = *rate,
+                 .is_rate_measured = true,
+                 .drop_backlog = kMaxDropBacklog,
+                 .significance = kSignificance,
+                 .loss_ratio = totals.lost_byte_count / totals.byte_count};
+}
+
 Duration find_max_lossless_backlog(std::span<const UplinkTrain> trains, BitRate rate) {
   double max_backlog_bytes = 0;
   replay_trains(trains, rate, [&](const UplinkTrain& train, double backlog_bytes) {
@@ -157,6 +170,10 @@ std::optional<DropFit> DropDetector::examine_trains(TimePoint now, std::span<con
   const std::optional<DropFit> fit =
       fit_drops(trains, arbiter.get_rate(), configured_rate > BitRate{} ? configured_rate : arbiter.get_peak_rate(now));
   if (fit) return fit;
+  // On one link, random loss looks the same. The caller requires an uplink's loss to show on several.
+  if (configured_rate > BitRate{}) {
+    if (const std::optional empty_bucket = fit_empty_bucket(trains, arbiter.get_rate())) return empty_bucket;
+  }
   if (loss_ratio_before_trial_) {
     evaluate_trial(now, trains, arbiter);
   } else if (arbiter.get_model().drop_backlog) {
