@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kWindow = 3s;
 constexpr float kOutlierDeviationCount = 4;
+// A quarter of uniform noise deviates on each side, so a run of this length has a probability of 2 in a million.
+constexpr int kMinStepRunCount = 10;
 constexpr double kMinRelativeChange = 0.025;
 // Assumed until the second key frame. As many key frames in a row end inter-frame coding.
 constexpr uint32_t kDefaultKeyframeInterval = 15;
@@ -58,6 +60,17 @@ void SteppedMean::add_interval(float interval, float window_sample_count) {
   add_sample(interval, window_sample_count);
 }
 
+void SteppedMean::add_size(float size, float window_sample_count) {
+  const bool is_deviant = mean_ > 0 && get_relative_error(size) > std::max<float>(deviation_, kMinRelativeChange);
+  if (!is_deviant || (size > mean_) != (run_mean_ > mean_)) run_count_ = 0;
+  if (is_deviant) run_mean_ += (size - run_mean_) / static_cast<float>(++run_count_);
+  add_sample(size, window_sample_count);
+  if (run_count_ < kMinStepRunCount) return;
+  mean_ = run_mean_;
+  sample_count_ = static_cast<float>(std::exchange(run_count_, 0));
+  outlier_.reset();
+}
+
 void TrackMeter::record_frame(const FrameInfo& info, std::optional<Duration> publish_delay, Duration default_period) {
   if (info.capture_time <= newest_frame_.capture_time) return;
   const auto window_frame_count = static_cast<float>(std::max<int64_t>(kWindow / default_period, 1));
@@ -99,7 +112,7 @@ void TrackMeter::record_size(const FrameInfo& info, float window_frame_count) {
     if (keyframe_ratio_.get_mean() <= 0) frame_size_ = {};
     // If the rate has changed next to a key frame, the size of that frame may belong to either rate.
     const bool has_rate_changed = frame_size_.is_outlier(size);
-    frame_size_.add_sample(size, window_frame_count);
+    frame_size_.add_size(size, window_frame_count);
     if (std::exchange(keyframe_count_, 0) > 0 || keyframe_ratio_.get_mean() <= 0) {
       const float delta_size = has_rate_changed ? std::min(size, frame_size_.get_mean()) : frame_size_.get_mean();
       const float ratio = std::max(static_cast<float>(newest_frame_.size) / delta_size, 1.F);
@@ -115,7 +128,7 @@ void TrackMeter::record_size(const FrameInfo& info, float window_frame_count) {
   if (++keyframe_count_ >= kDefaultKeyframeInterval) keyframe_ratio_ = {};
   const auto interval = static_cast<float>(std::exchange(delta_frame_count_, 0)) + 1;
   if (keyframe_ratio_.get_mean() <= 0) {
-    frame_size_.add_sample(size, window_frame_count);
+    frame_size_.add_size(size, window_frame_count);
     keyframe_interval_ = kDefaultKeyframeInterval;
   } else {
     keyframe_interval_ = std::lerp(keyframe_interval_, interval, std::min(interval / (2 * window_frame_count), 1.F));

@@ -16,6 +16,8 @@ class SteppedMean {
   void add_sample(float sample, float window_sample_count);
   // The same for the interval between two captures. A pause or a change of phase is no change of the period.
   void add_interval(float interval, float window_sample_count);
+  // The same for a frame's size. A step within the noise of single frames shows as a run of samples on one side.
+  void add_size(float size, float window_sample_count);
   // Whether `sample` differs from the mean by more than the noise so far.
   [[nodiscard]] bool is_outlier(float sample) const;
   // 0 without samples.
@@ -30,6 +32,9 @@ class SteppedMean {
   float sample_count_ = 0;
   float deviation_ = 0;  // The mean of |sample - mean| / max(sample, mean).
   std::optional<float> outlier_;
+  // The latest samples that all differ from the mean by more than deviation_, on one side.
+  int run_count_ = 0;
+  float run_mean_ = 0;
 };
 
 struct FrameSizeEstimate {

@@ -53,6 +53,13 @@ TEST_F(TrackMeterTest, NoiseRarelyChangesTheDescriptorAndAStepDoesWithinTwoFrame
   }
 }
 
+TEST_F(TrackMeterTest, AStepWithinTheNoiseOfSingleFramesIsFollowedWithinASecond) {
+  Random random(1);
+  for (int index = 0; index < 300; ++index) record_frame(100'000 * random.draw_uniform(0.85, 1.15));
+  for (int index = 0; index < 20; ++index) record_frame(78'000 * random.draw_uniform(0.85, 1.15));
+  EXPECT_NEAR(get_mean_size(), 78'000, 5'000);
+}
+
 TEST_F(TrackMeterTest, ThePeriodIsTheCamerasOwn) {
   for (const Duration period : {25ms, 1000ms}) {
     meter_ = {};
