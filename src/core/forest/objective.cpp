@@ -63,6 +63,16 @@ TreePosition predict_position(const SiteState& site, const TrackDescriptor& desc
                                   get_transfer_time(descriptor, get_burst_excess(descriptor), capacity))};
 }
 
+TreePosition predict_transit_position(const SiteState& site, const TreeNode& node, TreePosition route_position) {
+  const Neighbor* source = site.find_neighbor(node.track.site);
+  if (source == nullptr || !source->quote) return route_position;
+  const Duration frame_time = get_frame_time(node.descriptor, source->quote->get_capacity());
+  if (frame_time < node.descriptor.period / 4) return route_position;
+  route_position.path_delay += frame_time;
+  route_position.arrival_delay = route_position.path_delay;
+  return route_position;
+}
+
 Duration predict_hop_delay(const SiteState& site, const TrackDescriptor& descriptor, const Neighbor& child) {
   return child.path.one_way_delay + get_frame_time(descriptor, get_payload_capacity(site, child)) +
          child.path.repair_delay;

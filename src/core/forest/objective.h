@@ -16,6 +16,10 @@ namespace viewcast {
 // The position of a child of `parent`, which is at parent_position. Its level is the parent's.
 TreePosition predict_position(const SiteState& site, const TrackDescriptor& descriptor, const Neighbor& parent,
                               const TreePosition& parent_position);
+// The position that a site would advertise once it holds the track, if its route from the source gives it
+// route_position. A route does not include a frame's transfer from the source, which counts here once it
+// takes a quarter of a period.
+TreePosition predict_transit_position(const SiteState& site, const TreeNode& node, TreePosition route_position);
 // What this site's hop to `child` adds to the delay of an urgent frame.
 Duration predict_hop_delay(const SiteState& site, const TrackDescriptor& descriptor, const Neighbor& child);
 // Whether key frames, too, reach `position` by the node's deadline.
