@@ -1,5 +1,6 @@
 #include "core/keyframes/keyframe_policy.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "core/forwarding/site_demand.h"
@@ -13,9 +14,9 @@ constexpr Duration kExpectedWaitTime = 250ms;
 constexpr double kHeldBackViewFactor = 1.6;
 // Urgent requests take capacity at any price, so it costs the other viewers with a blank more than its price shows.
 constexpr double kBurstCostFactor = 4;
-// An overdue waiter that has lost more key frames than this still ignores their price, but not the chains that they
-// break.
-constexpr int kMaxOverdueAnswerCount = 1;
+// An overdue waiter that keeps losing key frames still ignores their price, but not the chains that they break. This
+// limit keeps its wait to a few seconds.
+constexpr int kMaxOverdueHalvingCount = 4;
 
 }  // namespace
 
@@ -23,8 +24,8 @@ void KeyframeDemand::add_waiter(float weight, bool is_optional, Duration wait_ti
   weight = std::ldexp(weight, -answer_count);
   // A stream that is still missing then holds up its viewer's whole view change.
   const bool is_overdue = !is_optional && wait_time >= kMaxKeyframeWaitTime;
-  if (is_overdue)
-    weight = std::max(weight, std::ldexp(get_rank_weight(0), -std::max(answer_count - kMaxOverdueAnswerCount, 0)));
+  const int halving_count = std::clamp(answer_count - 1, 0, kMaxOverdueHalvingCount);
+  if (is_overdue) weight = std::max(weight, std::ldexp(get_rank_weight(0), -halving_count));
   weight_ += weight;
   expected_loss_ += weight * (is_optional ? 1 : kHeldBackViewFactor) * to_seconds(wait_time + kExpectedWaitTime) /
                     to_seconds(period_);

@@ -22,8 +22,6 @@ constexpr double kCachedKeyframeDeadlineShare = 0.6;
 // A peer that needs a track's key frames more often than this probably loses them, so each further one halves its
 // weight.
 constexpr Duration kAnswerMemory = 2s;
-// Without a limit, a minute of lost key frames would devalue the peer's requests for minutes.
-constexpr int kMaxAnswerCount = 5;
 
 }  // namespace
 
@@ -155,8 +153,7 @@ void KeyframeRouter::record_frame(const FrameInfo& info) {
   if (pending.empty()) return;
   for (const auto& [peer, waiter] : pending.mapped().waiters) {
     Answers& answers = answered_requests_[{info.track, peer}];
-    if (answers.count.get_backlog(info.capture_time) < kMaxAnswerCount * kAnswerMemory)
-      answers.count.add_cost(info.capture_time, kAnswerMemory);
+    answers.count.add_cost(info.capture_time, kAnswerMemory);
     if (waiter.is_in_tree && context_.peers.contains(peer)) {
       answers.in_flight_end_time =
           info.capture_time + context_.config.deadline + context_.transport.get_path_status(peer).inbound_delay;
