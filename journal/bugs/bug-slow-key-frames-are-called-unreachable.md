@@ -6,6 +6,7 @@
 - **Cause.** The Forest judges each layer by itself, and by the longest deadline of the site.
 - **Fix.** For a viewer with its own deadline, the gateway adds the transfer of the required layers' key frames at the parent's
   quoted capacity. If only that exceeds the deadline, the stream's status names the uplink or link. Frames are still sent.
-- **Test.** `StreamStatusTest.ParentThatIsTooSlowForWholeKeyFrames*`.
-- **Open.** The schedule still fails 4 of 10 such runs. In three, another stream's key frames of two layers fall into one tick
-  and miss the same deadline by 1 or 2 ms.
+  The viewer states that cause instead of `keyframe`, which would promise that the wait is short.
+- **Test.** `StreamStatusTest.ParentThatIsTooSlowForWholeKeyFrames*`, and that schedule.
+- **Open.** The schedule failed 3 of 16 such runs afterwards, and 8 without the viewer's part. In those three, another stream's key
+  frames of two layers fall into one tick and miss the same deadline by 1 or 2 ms.

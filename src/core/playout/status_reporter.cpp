@@ -66,7 +66,10 @@ Refusal StatusReporter::diagnose_absence(TimePoint now) const {
   if (is_refusal(get_gateway_state()) || buffer_.is_excluded()) return diagnose_path(now);
   if (buffer_.is_flowing(now)) {
     if (sync_failure_.reason != RefusalReason::kNone && now < get_expiry_time(sync_failure_time_)) return sync_failure_;
-    if (buffer_.has_late_keyframes(now)) return diagnose_path(now);
+    // A capacity cause with a delay is that of make_slow_transfer, so the next key frame will be late too.
+    const bool is_transfer_too_slow = is_capacity_cause(gateway_detail_.cause) && gateway_detail_.delay > 0us;
+    if (buffer_.has_late_keyframes(now) || (buffer_.awaits_keyframe() && is_transfer_too_slow))
+      return diagnose_path(now);
     if (buffer_.awaits_keyframe()) return {.reason = RefusalReason::kKeyframe};
   }
   return buffer_.is_ranked() && !buffer_.is_joining(now) ? diagnose_path(now) : Refusal{};
