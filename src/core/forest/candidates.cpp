@@ -179,11 +179,13 @@ class CandidateSearch {
       candidate->frees_source_copy = route.hop_count == 1 && is_child_of_full_source() &&
                                      (is_waiting_relay(id) || can_serve_sibling(neighbor, *candidate));
     }
-    // Otherwise any transit would seem faster than the same site as a holder, and copies would move for ever.
-    const TreePosition position = predict_position(site_, node_.descriptor, neighbor,
-                                                   predict_transit_position(site_, node_, candidate->parent_position));
-    const float speed_cost = get_speed_cost(site_, node_, neighbor, position, false);
-    candidate->overhead_cost += speed_cost - std::exchange(candidate->speed_cost, speed_cost);
+    // Otherwise any transit would seem faster than the present parent, and a flowing copy would move for ever.
+    if (node_.subscription.get_state() == SubscriptionState::kFlowing) {
+      const TreePosition position = predict_position(
+          site_, node_.descriptor, neighbor, predict_transit_position(site_, node_, candidate->parent_position));
+      const float speed_cost = get_speed_cost(site_, node_, neighbor, position, false);
+      candidate->overhead_cost += speed_cost - std::exchange(candidate->speed_cost, speed_cost);
+    }
     candidate->is_transit = true;
     candidate->min_bid = candidate->firm_min_bid.value_or(candidate->min_bid) + estimate_upstream_bid(neighbor, route);
     const bool is_optional = site_.is_large_space() && (!holders_.empty() || site_.neighbors.contains(source));
