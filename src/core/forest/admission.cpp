@@ -12,7 +12,7 @@ namespace {
 
 bool fits_budget(const Claim& claim, const Budget& budget) {
   constexpr double kRateNoiseFactor = 1.1;
-  if (claim.was_admitted) return claim.rate <= budget.capacity - budget.admitted_rate;
+  if (claim.was_admitted) return claim.rate <= budget.capacity + budget.dip_allowance - budget.admitted_rate;
   if (claim.is_optional &&
       budget.admitted_rate + claim.rate > budget.capacity * forest_parameters::kOptionalClaimUtilization)
     return false;

@@ -12,6 +12,7 @@ namespace {
 using namespace forest_parameters;
 
 constexpr Duration kNearFitTime = 1s;
+constexpr Duration kMaxDipDuration = 1s;
 constexpr Duration kMinReductionInterval = 30s;
 constexpr double kReducedHeadroomShare = 1.0 / 3;
 
@@ -22,6 +23,13 @@ Budget* Resource::reset_budget(BitRate capacity) {
   if (capacity > budget_.capacity * 1.1) reduction_time_ = kDistantPast;
   // Admitted claims may exceed the estimate by its noise. If they really do, the send backlog lowers the estimate.
   budget_ = make_budget(capacity, 2 * kHeadroomShare);
+  // One burst of control traffic or of key frames lowers the capacity briefly, and a claim that it evicted may never fit
+  // the headroom again.
+  if (capacity >= peak_capacity_ || round_time_ > peak_time_ + kMaxDipDuration) {
+    peak_capacity_ = capacity;
+    peak_time_ = round_time_;
+  }
+  budget_.dip_allowance = std::min(peak_capacity_ - capacity, capacity * (2 * kHeadroomShare));
   if (reduction_time_ != kDistantPast && round_time_ - reduction_time_ < kNearFitTime)
     budget_.headroom = budget_.headroom * kReducedHeadroomShare;
   is_near_fit_ = false;

@@ -27,6 +27,8 @@ class Resource {
   void update_headroom(TimePoint now);
 
   Budget budget_;
+  BitRate peak_capacity_;  // Of about the last second.
+  TimePoint peak_time_ = kDistantPast;
   float clearing_price_ = 0;  // The highest density that this round refuses.
   float price_ = 0;
   TimePoint round_time_ = kDistantPast;
