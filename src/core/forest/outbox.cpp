@@ -59,6 +59,15 @@ bool has_new_verdict(const SiteState& site, const TreeNode& node, const ChildReq
          (state != sent_state && (is_camera_fault(site, node, state) || is_camera_fault(site, node, sent_state)));
 }
 
+// A child that moved below such a relay would displace another track with its double bid, and free no copy.
+bool has_lost_waiting_relay(const Answer& answer, const std::vector<Answer>& sent_answers) {
+  const auto sent = std::ranges::find(sent_answers, answer.request_id, &Answer::request_id);
+  return answer.verdict == Verdict::kGranted && sent != sent_answers.end() &&
+         std::ranges::any_of(sent->referrals, [&](const Referral& relay) {
+           return std::ranges::count(answer.referrals, relay.site, &Referral::site) == 0;
+         });
+}
+
 // In a small space, a site gets the adverts of every site to which it has a link.
 bool is_advertised_to(const SiteState& site, SiteId holder, SiteId receiver) {
   const auto& routes = site.neighbors.at(receiver).routes;
@@ -171,9 +180,10 @@ void Outbox::collect_peerings() {
     });
     for (const ChildRequest& child : node.child_requests) {
       Channel& channel = channels_[child.child];
-      channel.has_new_verdict =
-          channel.has_new_verdict || has_new_verdict(site_, node, child, channel.sent_peering.answers);
+      const std::vector<Answer>& sent_answers = channel.sent_peering.answers;
       channel.peering.answers.push_back(make_answer(site_, node, child));
+      channel.has_new_verdict = channel.has_new_verdict || has_new_verdict(site_, node, child, sent_answers) ||
+                                has_lost_waiting_relay(channel.peering.answers.back(), sent_answers);
       channel.use.is_in_use = channel.use.is_in_use || child.is_admitted() ||
                               site_.neighbors.at(child.child).requests_adverts.value_or(true);
     }
