@@ -6,5 +6,3 @@
 - **Cause.** A step restarted the mean only if single frames were outliers, at four times the mean deviation.
 - **Fix.** Ten successive frames that deviate on one side restart it too. The rate is then right after 1 s.
 - **Test.** `TrackMeterTest.AStepWithinTheNoiseOfSingleFrames*`.
-- **Open.** The schedule still fails about half of the runs whose first packets are a few bytes longer. Its lowest rank leaves a
-  full uplink last, and a third of its frames miss the deadline, with or without the fault.

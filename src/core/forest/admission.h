@@ -14,7 +14,7 @@ namespace viewcast {
 
 struct Budget {
   BitRate capacity;
-  BitRate headroom;  // A claim that is not yet admitted must leave this much of `capacity` free.
+  BitRate headroom;       // A claim that is not yet admitted must leave this much of `capacity` free.
   BitRate dip_allowance;  // By which admitted claims may exceed a capacity that has just fallen.
   BitRate admitted_rate;
   std::optional<BitRate> min_skipped_rate;

@@ -23,8 +23,8 @@ Budget* Resource::reset_budget(BitRate capacity) {
   if (capacity > budget_.capacity * 1.1) reduction_time_ = kDistantPast;
   // Admitted claims may exceed the estimate by its noise. If they really do, the send backlog lowers the estimate.
   budget_ = make_budget(capacity, 2 * kHeadroomShare);
-  // One burst of control traffic or of key frames lowers the capacity briefly, and a claim that it evicted may never fit
-  // the headroom again.
+  // One burst of control traffic or of key frames lowers the capacity briefly, and a claim that it evicted may never
+  // fit the headroom again.
   if (capacity >= peak_capacity_ || round_time_ > peak_time_ + kMaxDipDuration) {
     peak_capacity_ = capacity;
     peak_time_ = round_time_;

@@ -37,6 +37,24 @@ TEST(AdmissionTest, AnAdmittedOptionalClaimStaysWhileItFits) {
   EXPECT_EQ(claims[1].full_budget, nullptr);
 }
 
+TEST(AdmissionTest, AnAdmittedClaimSurvivesOnlyABriefDipOfTheCapacity) {
+  Resource resource;
+  TimePoint now;
+  const auto is_admitted = [&](double capacity_mbps) {
+    std::array claims{Claim{.rate = BitRate::from_mbps(101),
+                            .budgets = {resource.reset_budget(BitRate::from_mbps(capacity_mbps))},
+                            .was_admitted = true}};
+    admit_claims(claims);
+    resource.finish_round(now += 100ms);
+    return claims[0].full_budget == nullptr;
+  };
+  for (int round = 0; round < 3; ++round) EXPECT_TRUE(is_admitted(100));
+  for (int round = 0; round < 10; ++round) EXPECT_TRUE(is_admitted(98));
+  EXPECT_FALSE(is_admitted(98));
+  EXPECT_TRUE(is_admitted(100));
+  EXPECT_FALSE(is_admitted(90));
+}
+
 TEST(AdmissionTest, ARefusedOptionalClaimSetsNoPrice) {
   Resource resource;
   Budget* budget = resource.reset_budget(BitRate::from_mbps(100));
