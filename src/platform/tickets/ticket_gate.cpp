@@ -43,13 +43,13 @@ std::vector<std::string> split_fields(std::string_view text) {
 
 }  // namespace
 
-std::unordered_set<std::string> load_revoked_tickets(const std::filesystem::path& path,
-                                                     const std::function<void(size_t)>& on_further_fields) {
+TicketIdSet load_revoked_tickets(const std::filesystem::path& path,
+                                 const std::function<void(size_t)>& on_further_fields) {
   std::string text = read_file(path, kMaxRevokedTicketsFileSize);
   reject_utf16(text, path.string());
   if (text.starts_with("\xEF\xBB\xBF")) text.erase(0, 3);
   std::istringstream lines(text);
-  std::unordered_set<std::string> ids;
+  std::vector<std::string> ids;
   size_t line_number = 0;
   for (std::string line; std::getline(lines, line);) {
     ++line_number;
@@ -63,12 +63,13 @@ std::unordered_set<std::string> load_revoked_tickets(const std::filesystem::path
       throw InputError(fmt::format("{}:{}: expected one ticket id (jti) of at most {} characters", path.string(),
                                    line_number, kMaxTicketIdLength));
     }
-    ids.insert({line, id});  // Quotes and separators are also valid characters of an id.
+    ids.push_back(id);
+    if (line != id) ids.push_back(line);  // Quotes and separators are also valid characters of an id.
     const std::vector<std::string> further_fields = split_fields(rest);
-    ids.insert(further_fields.begin(), further_fields.end());
+    ids.insert(ids.end(), further_fields.begin(), further_fields.end());
     if (!further_fields.empty() && on_further_fields) on_further_fields(line_number);
   }
-  return ids;
+  return TicketIdSet(std::move(ids));
 }
 
 TicketGate::Admission::~Admission() {

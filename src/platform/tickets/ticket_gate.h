@@ -5,9 +5,9 @@
 #include <map>
 #include <memory>
 #include <mutex>
-#include <unordered_set>
 
 #include "platform/tickets/ticket.h"
+#include "platform/tickets/ticket_id_set.h"
 #include "platform/tickets/ticket_sessions.h"
 
 namespace viewcast {
@@ -18,13 +18,13 @@ struct TicketRules {
   bool is_public = false;  // Everyone is admitted, and tickets are ignored.
   std::string show_name;
   std::map<std::string, TicketVerifier> verifiers;  // By their keys in PEM form.
-  std::unordered_set<std::string> revoked_ids;
+  TicketIdSet revoked_ids;
 };
 
 // The file has a ticket id on each line, which may be in quotes. If a comma or semicolon and further fields follow, any
 // of them may be an id, so each is returned, and `on_further_fields` gets the line's number. Throws InputError.
-std::unordered_set<std::string> load_revoked_tickets(const std::filesystem::path& path,
-                                                     const std::function<void(size_t)>& on_further_fields = {});
+TicketIdSet load_revoked_tickets(const std::filesystem::path& path,
+                                 const std::function<void(size_t)>& on_further_fields = {});
 
 // Must outlive its admissions.
 class TicketGate {

@@ -196,6 +196,17 @@ TEST_F(TicketGateTest, RevokingATicketOrWithdrawingItsKeyEndsItsSessions) {
   EXPECT_THAT([&] { load_revoked_tickets(path); }, ThrowsMessage<InputError>(HasSubstr("revoked.txt:2")));
 }
 
+TEST_F(TicketGateTest, ACopyOfTheRulesSharesTheRevokedIds) {
+  rules_.revoked_ids = TicketIdSet({"seat-2", "seat-10", "seat-2", "seat-1"});
+  const TicketRules copy = rules_;
+  EXPECT_EQ(copy.revoked_ids.begin()->data(), rules_.revoked_ids.begin()->data());
+  rules_.revoked_ids = {};
+  EXPECT_THAT(copy.revoked_ids, testing::ElementsAre("seat-1", "seat-10", "seat-2"));
+  EXPECT_TRUE(copy.revoked_ids.contains("seat-10"));
+  EXPECT_FALSE(copy.revoked_ids.contains("seat-"));
+  EXPECT_FALSE(rules_.revoked_ids.contains("seat-10"));
+}
+
 TEST_F(TicketGateTest, AnExportedIdIsRevokedOrItsLineIsRefused) {
   const std::filesystem::path path = directory_.get_path() / "revoked.txt";
   for (const char* line : {R"("seat-1")", "'seat-1'", "seat-1,", R"("seat-1",)", "seat-1;Ann Lee",
