@@ -52,6 +52,7 @@ struct ViewEntry {
 struct DataSubscription {
   DataSource* source = nullptr;
   uint64_t next_index = 0;
+  size_t listener_index = 0;  // Into source->listeners.
 };
 
 // The states that a session can be due, in the order of sending.

@@ -17,14 +17,25 @@ bool charge_request(TimePoint now, ViewerSession& session) {
   return true;
 }
 
+bool is_data_request(const WireRecord& record) {
+  return (record.type == RecordType::kState || record.type == RecordType::kEvent) && !record.content.empty() &&
+         Topic{record.content[0]} == Topic::kDataRequest;
+}
+
 }  // namespace
 
 bool SessionInput::receive_message(TimePoint now, ViewerSession& session, ByteSpan message) {
+  // A short request for tracks can cost time for each track, and only the newest value of a state counts.
+  std::optional<WireRecord> data_request;
   while (!message.empty() && session.phase < SessionPhase::kEnding) {
     const std::optional<WireRecord> record = take_record(message);
-    if (!record || !receive_record(now, session, *record)) return false;
+    if (record && session.phase == SessionPhase::kOpen && is_data_request(*record)) {
+      data_request = record;
+    } else if (!record || !receive_record(now, session, *record)) {
+      return false;
+    }
   }
-  return true;
+  return !data_request || receive_record(now, session, *data_request);
 }
 
 bool SessionInput::receive_record(TimePoint now, ViewerSession& session, const WireRecord& record) {

@@ -22,6 +22,22 @@ void report_change(std::set<DataTrackId>& reported, std::set<DataTrackId> curren
   reported = std::move(current);
 }
 
+DataSubscription add_listener(ViewerSession& session, DataSource& source) {
+  source.listeners.push_back(&session);
+  return {
+      .source = &source, .next_index = source.packets.get_end_index(), .listener_index = source.listeners.size() - 1};
+}
+
+void remove_listener(const DataSubscription& subscription) {
+  std::vector<ViewerSession*>& listeners = subscription.source->listeners;
+  ViewerSession* moved_session = listeners.back();
+  listeners[subscription.listener_index] = moved_session;
+  listeners.pop_back();
+  if (subscription.listener_index == listeners.size()) return;
+  std::ranges::find(moved_session->data_subscriptions, subscription.source, &DataSubscription::source)->listener_index =
+      subscription.listener_index;
+}
+
 }  // namespace
 
 bool TrackService::receive_request(ViewerSession& session, ByteSpan bytes) {
@@ -58,16 +74,27 @@ void TrackService::update_subscriptions(ViewerSession& session) {
       tracks.insert(track);
   }
   const std::vector<DataSubscription> previous = std::exchange(session.data_subscriptions, {});
-  for (const DataSubscription& subscription : previous) std::erase(subscription.source->listeners, &session);
   for (const DataTrackId& track : tracks) {
     DataSource& source = context_.sources.data_tracks[track];
-    source.listeners.push_back(&session);
     const auto kept = std::ranges::find(previous, &source, &DataSubscription::source);
-    session.data_subscriptions.push_back(
-        kept != previous.end() ? *kept : DataSubscription{&source, source.packets.get_end_index()});
+    session.data_subscriptions.push_back(kept != previous.end() ? *kept : add_listener(session, source));
+  }
+  for (const DataSubscription& subscription : previous) {
+    if (std::ranges::count(session.data_subscriptions, subscription.source, &DataSubscription::source) == 0)
+      remove_listener(subscription);
   }
   report_change(session.data_tracks, std::move(tracks), context_.report.demand_change.data_tracks);
   report_change(session.data_patterns, std::move(patterns), context_.report.demand_change.data_patterns);
+}
+
+void TrackService::add_matched_track(ViewerSession& session, const DataTrackId& track, DataSource& source) {
+  std::vector<DataSubscription>& subscriptions = session.data_subscriptions;
+  const auto has_ended = [](const DataSubscription& subscription) { return !subscription.source->has_had_packet; };
+  if (subscriptions.size() == kMaxDataTrackCount || std::ranges::any_of(subscriptions, has_ended))
+    return update_subscriptions(session);
+  if (!session.data_tracks.insert(track).second) return;
+  subscriptions.push_back(add_listener(session, source));
+  add_track_count(context_.report.demand_change.data_tracks, track, 1);
 }
 
 void TrackService::receive_packet(TimePoint now, const SharedPacketPointer& packet,
@@ -76,7 +103,8 @@ void TrackService::receive_packet(TimePoint now, const SharedPacketPointer& pack
   DataSource& source = context_.sources.data_tracks[track];
   if (!std::exchange(source.has_had_packet, true)) {
     for (ViewerSession* session : sessions) {
-      if (matches_data_pattern(session->data_patterns, track)) update_subscriptions(*session);
+      if (matches_data_pattern(session->data_patterns, track) && session->is_permitted(track))
+        add_matched_track(*session, track, source);
     }
   }
   if (!context_.sources.add_packet(now, source, packet)) return;

@@ -19,6 +19,10 @@ class TrackService {
   void receive_repair(ViewerSession& session, UpstreamRepair repair);
 
  private:
+  // As update_subscriptions after the first packet of `track`, which matches a pattern of the session. All sessions do
+  // this in one turn, so it recomputes the subscriptions only if an ended track may leave them.
+  void add_matched_track(ViewerSession& session, const DataTrackId& track, DataSource& source);
+
   LastHopContext& context_;
 };
 
