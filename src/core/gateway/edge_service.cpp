@@ -22,9 +22,10 @@ constexpr Duration kIsolationTimeout = 1500ms;
 
 }  // namespace
 
-EdgeService::EdgeService(GatewayContext& context, const ViewerService& viewers, const TrackMonitor& monitor,
-                         KeyframeRouter& keyframes)
+EdgeService::EdgeService(GatewayContext& context, const CameraService& cameras, const ViewerService& viewers,
+                         const TrackMonitor& monitor, KeyframeRouter& keyframes)
     : context_(context),
+      cameras_(cameras),
       viewers_(viewers),
       monitor_(monitor),
       keyframes_(keyframes),
@@ -67,7 +68,7 @@ void EdgeService::receive_keyframe_request(TimePoint now, PeerId peer, const Key
 
 void EdgeService::update_demand(TimePoint now) {
   if (isolation_timer_.poll_expiry(now)) is_isolated_ = !receives_other_site(now);
-  const bool is_studio = !context_.config.layout.cameras.empty();
+  const bool is_studio = !context_.expected_camera_indexes.empty() || !cameras_.list_camera_indexes().empty();
   const bool has_new_demand =
       feed_.update_children(now, {.offer = {.is_available = true,
                                             .origin_name = context_.config.layout.site_name,

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "core/edge_feed/edge_feed.h"
+#include "core/forwarding/camera_service.h"
 #include "core/gateway/viewer_service.h"
 #include "core/keyframes/keyframe_router.h"
 
@@ -16,8 +17,8 @@ namespace viewcast {
 
 class EdgeService : private FeedSource {
  public:
-  EdgeService(GatewayContext& context, const ViewerService& viewers, const TrackMonitor& monitor,
-              KeyframeRouter& keyframes);
+  EdgeService(GatewayContext& context, const CameraService& cameras, const ViewerService& viewers,
+              const TrackMonitor& monitor, KeyframeRouter& keyframes);
 
   void add_edge(PeerId peer) { feed_.add_child(peer, context_.peers.at(peer).identity); }
   void remove_peer(PeerId peer) { feed_.remove_child(peer); }
@@ -44,6 +45,7 @@ class EdgeService : private FeedSource {
   [[nodiscard]] bool receives_other_site(TimePoint now) const;
 
   GatewayContext& context_;
+  const CameraService& cameras_;
   const ViewerService& viewers_;
   const TrackMonitor& monitor_;
   KeyframeRouter& keyframes_;

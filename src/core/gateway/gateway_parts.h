@@ -41,7 +41,7 @@ struct GatewayParts {
         keyframes(context, neighbors, monitor, viewer_forwarder, cameras),
         advisor(context, neighbors, viewer_forwarder, cameras),
         viewers(context, membership.get_directory(), monitor, viewer_forwarder),
-        edges(context, viewers, monitor, keyframes),
+        edges(context, cameras, viewers, monitor, keyframes),
         browsers(context, viewers, viewer_forwarder),
         children(context, neighbors),
         status_exchange(context, neighbors),
