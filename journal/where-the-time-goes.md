@@ -121,3 +121,9 @@ spread and leave a slow parent, but give no figure for the gain. If a whole city
 - **The standby is a random edge.** A near one would save 20 to 150 ms of a recovery, but would fail together with its site. In run 12, half of the
   1,314 spectators of the lost site resumed within 431 ms.
 - **More than 20,000 spectators were not tried.** A space has at most 64 edges, and at 360 spectators each, some of these had only 4% of idle time.
+
+## The question for 0.6.0
+
+With one admission state, handshakes outside the frames' way, and browsers that leave a slow edge, do the 10,000 spectators get 99.5% of their frames
+and no late answer? The stalls that cost frames above do not occur on one machine, and it cannot carry the edges and the spectators together. The
+layout above is the smallest that the tunnels allow. Old and new code alternate on the same machines.

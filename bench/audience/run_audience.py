@@ -20,6 +20,7 @@ from pathlib import Path
 from typing import Any
 
 from faults import FAULT_SIGNALS, FAULT_TARGETS, apply_fault
+from health_probe import HealthProbe
 from histories import make_scenario, write_run_directories
 from show import (
     FIRST_EDGE_HTTP_PORT,
@@ -35,6 +36,7 @@ from show import (
 
 Summary = dict[str, Any]
 
+HISTOGRAM_NAMES = ("latency_ms", "join_ms", "answer_ms", "longest_gap_ms")
 NCHAN_CONFIGURATION = """
 load_module /usr/lib/nginx/modules/ngx_nchan_module.so;
 daemon off;
@@ -153,7 +155,7 @@ def summarize_shards(arguments: argparse.Namespace, shards: Sequence[Summary]) -
             f"{name}_per_s": round(totals[name] / spectator_seconds, 2)
             for name in ("sound_messages", "received_messages", "sent_messages")
         },
-        **{name: summarize_histogram(sum_counts(name)) for name in ("latency_ms", "join_ms", "longest_gap_ms")},
+        **{name: summarize_histogram(sum_counts(name)) for name in HISTOGRAM_NAMES if name in shards[0]},
         "counts": sum_counts("counts"),
         "violations": dict(sum_counts("violations")),
         "generator_busy_share": round(max(shard["busy_share"] for shard in shards), 2),
@@ -243,6 +245,18 @@ def start_spectators(
     return shards
 
 
+def summarize_edges(show: Show) -> Summary:
+    indexes = range(len(show.edge_urls))
+    try:
+        return {
+            "depths": [show.read_metric(index, "depth")[0] for index in indexes],
+            "viewers": [sum(show.read_metric(index, "viewers")) for index in indexes],
+            "busy_shares": [round(share, 2) for share in show.read_metric(0, "busy_ratio")],
+        }
+    except OSError as error:  # An edge that does not answer is a result of the run.
+        return {"error": str(error)}
+
+
 def run_viewcast(arguments: argparse.Namespace, processes: Processes) -> Summary:
     plan = make_show_plan(arguments, arguments.edge_cores, arguments.studio_cores)
     show = Show(plan, arguments.build_directory, processes)
@@ -253,19 +267,18 @@ def run_viewcast(arguments: argparse.Namespace, processes: Processes) -> Summary
     shards = start_spectators(arguments, show, tickets, times)
 
     edges = [processes.processes[f"edge{index}"] for index in range(len(show.edge_urls))]
-    sleep_until(times["window_start"] - 0.5)
-    depths = [show.read_metric(index, "depth")[0] for index in range(len(edges))]
-    viewer_counts = [sum(show.read_metric(index, "viewers")) for index in range(len(edges))]
-    busy_shares = [round(share, 2) for share in show.read_metric(0, "busy_ratio")]
-    sleep_until(times["window_start"])
-    start_cpu_seconds = start_measurement(arguments, processes, [edge.pid for edge in edges])
-    events = []
-    if arguments.fault:
-        sleep_until(event_time)
-        fault_time = {"time_s": time.monotonic() - show.origin_time_s}
-        events = [event | fault_time for event in apply_fault(show, arguments.fault, arguments.fault_target)]
-    sleep_until(times["window_end"])
-    cpu_seconds = sum(read_cpu_seconds(edge.pid) for edge in edges) - start_cpu_seconds
+    with HealthProbe(show, len(edges) - 1) as probe:
+        sleep_until(times["window_start"] - 0.5)
+        edge_summary = summarize_edges(show)
+        sleep_until(times["window_start"])
+        start_cpu_seconds = start_measurement(arguments, processes, [edge.pid for edge in edges])
+        events = []
+        if arguments.fault:
+            sleep_until(event_time)
+            fault_time = {"time_s": time.monotonic() - show.origin_time_s}
+            events = [event | fault_time for event in apply_fault(show, arguments.fault, arguments.fault_target)]
+        sleep_until(times["window_end"])
+        cpu_seconds = sum(read_cpu_seconds(edge.pid) for edge in edges) - start_cpu_seconds
     memory_mib = int(Path(f"/proc/{edges[0].pid}/statm").read_text().split()[1]) * resource.getpagesize() >> 20
 
     summary = summarize_shards(arguments, [read_summary(shard) for shard in shards])
@@ -274,7 +287,8 @@ def run_viewcast(arguments: argparse.Namespace, processes: Processes) -> Summary
         write_run_directories(plan.history_directory, make_scenario(plan, warmup_s, duration_s, events))
     if not arguments.fault:  # The CPU time of a process that has ended is unknown.
         add_efficiency(summary, cpu_seconds, arguments.window_s)
-    summary["edges"] = {"depths": depths, "viewers": viewer_counts, "busy_shares": busy_shares, "rss_mib": memory_mib}
+    summary["edges"] = edge_summary | {"rss_mib": memory_mib}
+    summary["last_edge_health"] = {"answers": probe.answer_counts, "ms": summarize_histogram(probe.delay_counts)}
     if arguments.chromium:
         summary["chromium"] = read_summary(processes.processes["chromium"])
         summary["violations"] |= {
