@@ -2,12 +2,23 @@
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
-#include <optional>
 
 #include "platform/http/event_loop_implementation.h"
 #include "platform/log/log.h"
 
 namespace viewcast {
+
+TimePoint compute_forced_time(BackgroundKind kind, TimePoint post_time, TimePoint previous_end_time,
+                              Duration previous_duration) {
+  // Longer than a frame period, so a loop that has spare time in each period sends its frames undisturbed.
+  constexpr Duration kMaxSpareTimeWait = 100ms;
+  // A longer task has most likely been preempted.
+  constexpr Duration kMaxTaskDuration = 2ms;
+  // The other tasks keep 4/5 of the time while newcomers wait, and 19/20 while only retries do.
+  const int64_t pause_factor = kind == BackgroundKind::kRetryFirstStep ? 19 : 4;
+  return std::max(post_time + (kind >= BackgroundKind::kFirstStep ? kMaxSpareTimeWait : 0ms),
+                  previous_end_time + (pause_factor * std::min(previous_duration, kMaxTaskDuration)));
+}
 
 void EventLoop::Implementation::run_tasks() {
   const auto work_guard = boost::asio::make_work_guard(get_executor());
@@ -37,25 +48,31 @@ void EventLoop::Implementation::cancel_background_task(BackgroundTaskId task_id)
     boost::asio::post(*this, [task = std::move(entry.mapped().run)] {});
 }
 
+bool EventLoop::Implementation::is_background_task_due() const {
+  if (!has_background_task()) return false;
+  const auto& [task_id, task] = *background_tasks_.begin();
+  return read_steady_clock() >=
+         compute_forced_time(task_id.first, task.post_time, background_end_time_, background_duration_);
+}
+
 void EventLoop::Implementation::run_cycle() {
-  std::optional<TimePoint> background_time;
   while (poll_one() > 0) {
-    if (!has_background_task()) continue;
-    const TimePoint now = read_steady_clock();
-    if (!background_time) background_time = now + kMaxBackgroundDelay;
-    if (now >= *background_time) return run_background_task();
+    if (is_background_task_due()) forced_time_ += run_background_task();
+  }
+  if (has_background_task() && !stopped()) {
+    idle_time_ += run_background_task();
+    return;
   }
   const TimePoint idle_start_time = read_steady_clock();
-  if (!has_background_task()) {
-    run_one();
-  } else {
-    run_background_task();
-  }
+  run_one();
   idle_time_ += read_steady_clock() - idle_start_time;
 }
 
-void EventLoop::Implementation::run_background_task() {
+Duration EventLoop::Implementation::run_background_task() {
+  const TimePoint start_time = read_steady_clock();
   background_tasks_.extract(background_tasks_.begin()).mapped().run();
+  background_end_time_ = read_steady_clock();
+  return background_duration_ = background_end_time_ - start_time;
 }
 
 EventLoop::EventLoop() : implementation_(std::make_unique<Implementation>()) {}
@@ -75,6 +92,10 @@ void EventLoop::set_timer(Duration delay, Task task) {
 
 Duration EventLoop::get_idle_time() const {
   return implementation_->idle_time_;
+}
+
+Duration EventLoop::get_forced_handshake_time() const {
+  return implementation_->forced_time_;
 }
 
 Duration EventLoop::get_handshake_delay() const {

@@ -17,18 +17,25 @@ inline TimePoint read_steady_clock() {
   return TimePoint(std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch()));
 }
 
-// A step of a connection that has begun its handshake runs before any new connection's. In a burst, each connection
-// then completes as early as it can, and its client cancels the attempts that it has started at other servers.
-// Among the new ones, those from the listener's own machine are first, so an operator's `air off` passes the burst.
-enum class BackgroundKind : uint8_t { kLaterStep, kLocalFirstStep, kFirstStep };
+// The steps of a connection's setup, most urgent first.
+enum class BackgroundKind : uint8_t {
+  // Of a connection that has begun its handshake. In a burst, each connection then completes as early as it can, and
+  // its client cancels the attempts that it has started at other servers.
+  kLaterStep,
+  kLocalFirstStep,    // From the listener's own machine, so an operator's `air off` passes the burst.
+  kMonitorFirstStep,  // From an address whose last request was a health check or had the operator's token.
+  kFirstStep,
+  kRetryFirstStep,  // From an address whose last WebSocket was refused. That client has been told why.
+};
 // Tasks run in the order of these. The second element counts the posted tasks.
 using BackgroundTaskId = std::pair<BackgroundKind, uint64_t>;
 
+// When a background task runs although other tasks are ready. The last two parameters describe the previous one.
+TimePoint compute_forced_time(BackgroundKind kind, TimePoint post_time, TimePoint previous_end_time,
+                              Duration previous_duration);
+
 class EventLoop::Implementation : public boost::asio::io_context {
  public:
-  // While other tasks keep the loop busy, one background task runs after each such time.
-  static constexpr Duration kMaxBackgroundDelay = 3ms;
-
   Implementation() : io_context(/*concurrency_hint=*/1) {}
 
   // Returns after stop().
@@ -36,7 +43,8 @@ class EventLoop::Implementation : public boost::asio::io_context {
   // After run_tasks has returned. Destroys the waiting tasks, and with them the connections.
   void destroy_tasks();
   // For work that may wait, such as a TLS handshake. Such a task runs when no other is ready, so a burst of them takes
-  // only the spare time. An open connection has at most one, so the connection limit bounds the queue.
+  // only the spare time. A loop without enough of that gives them a limited share of its time, by compute_forced_time.
+  // An open connection has at most one, so the connection limit bounds the queue.
   BackgroundTaskId post_background_task(BackgroundKind kind, Task task);
   // Does nothing if the task has started. The task is destroyed after the caller's task has returned.
   void cancel_background_task(BackgroundTaskId task_id);
@@ -50,14 +58,19 @@ class EventLoop::Implementation : public boost::asio::io_context {
   };
 
   [[nodiscard]] bool has_background_task() const { return !background_tasks_.empty(); }
-  void run_background_task();
+  [[nodiscard]] bool is_background_task_due() const;
+  // Returns the task's duration.
+  Duration run_background_task();
   // Returns after one background task, or after one wait for events.
   void run_cycle();
 
   LoopTimer timer_{get_executor()};
   std::map<BackgroundTaskId, BackgroundTask> background_tasks_;
   uint64_t posted_task_count_ = 0;
+  TimePoint background_end_time_ = kDistantPast;  // Of the last background task.
+  Duration background_duration_{};                // Likewise.
   Duration idle_time_{};
+  Duration forced_time_{};
 };
 
 }  // namespace viewcast

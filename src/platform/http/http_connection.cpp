@@ -9,6 +9,7 @@
 #include "platform/http/static_assets.h"
 #include "platform/http/websocket_connection.h"
 #include "platform/log/log.h"
+#include "platform/security/guest_token.h"
 
 namespace viewcast {
 namespace {
@@ -18,6 +19,7 @@ namespace beast = boost::beast;
 namespace http = beast::http;
 using asio::ip::tcp;
 
+constexpr std::string_view kHealthPath = "/healthz";
 constexpr Duration kDeferredPollInterval = 2ms;
 // kHttpTimeout applies to each such part of a response, so a download needs only about 26 kbit/s.
 constexpr size_t kResponsePartSize = 32 << 10;
@@ -93,7 +95,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
 
   void start_reading() {
     restart_timeout();
-    stream_->start_handshake([this, self = shared_from_this()] { read_request(); });
+    stream_->start_handshake(server_.client_history.get_handshake_kind(read_steady_clock(), slot_->client_address),
+                             [this, self = shared_from_this()] { read_request(); });
   }
 
  private:
@@ -104,8 +107,17 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   void restart_timeout() {
     timeout_timer_.expires_after(kHttpTimeout);
     timeout_timer_.async_wait([connection = weak_from_this()](beast::error_code error) {
-      if (const auto self = connection.lock(); !error && self && self->stream_) self->stream_->close();
+      if (const auto self = connection.lock(); !error && self && self->stream_) {
+        self->stream_->send_close_notify();
+        self->stream_->close();
+      }
     });
+  }
+
+  // The destructor closes the socket once the kernel has taken the alert.
+  void end_connection() {
+    stream_->send_close_notify();
+    stream_->wait_until_sent([self = shared_from_this()] {});
   }
 
   void read_request() {
@@ -120,8 +132,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
           if (error == http::error::header_limit) {
             return write_response(make_text_response(431, fmt::format("headers exceed {} bytes", kMaxHttpHeaderSize)));
           }
-          if (error.category() == make_error_code(http::error::bad_method).category() &&
-              error != http::error::end_of_stream) {
+          if (error == http::error::end_of_stream) return end_connection();
+          if (error.category() == make_error_code(http::error::bad_method).category()) {
             write_response(make_text_response(400, "malformed request: " + error.message()));
           }
         });
@@ -152,6 +164,10 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     }
     try {
       if (beast::websocket::is_upgrade(message) && upgrade_connection(request)) return;
+      if (request.path == kHealthPath || (!is_public_path && !is_guest_token(request.token))) {
+        server_.client_history.set_handshake_kind(read_steady_clock(), slot_->client_address,
+                                                  BackgroundKind::kMonitorFirstStep);
+      }
       write_response(server_.application.handle_request(request));
     } catch (const std::exception& error) {
       write_response(make_text_response(500, error.what()));
@@ -173,7 +189,11 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     slot_->close_websocket = [weak_connection = std::weak_ptr(connection)] {
       if (const auto open_connection = weak_connection.lock()) open_connection->abort_connection();
     };
-    connection->accept_upgrade(parser_->get(), *signal);
+    connection->accept_upgrade(
+        parser_->get(), *signal, [&history = server_.client_history, slot = slot_](bool is_refused) {
+          history.set_handshake_kind(read_steady_clock(), slot->client_address,
+                                     is_refused ? BackgroundKind::kRetryFirstStep : BackgroundKind::kFirstStep);
+        });
     return true;
   }
 
@@ -236,7 +256,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
                              if (error) return;
                              if (!serializer_->is_done()) return write_response_part();
                              body_owner_ = {};
-                             if (response_.keep_alive()) read_request();
+                             response_.keep_alive() ? read_request() : end_connection();
                            });
   }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "platform/http/access_policy.h"
+#include "platform/http/client_history.h"
 #include "platform/http/connection_table.h"
 #include "platform/http/server_socket.h"
 
@@ -11,6 +12,7 @@ namespace viewcast {
 struct ServerState {
   AccessPolicy policy;
   HttpApplication& application;
+  ClientHistory& client_history;  // Of all loops.
   bool has_logged_unknown_client = false;
 };
 

@@ -63,7 +63,14 @@ std::optional<asio::ssl::context> load_tls_context(const HttpServerConfig& confi
 tcp::acceptor open_acceptor(asio::io_context& context, const SocketAddress& address) {
   const tcp::endpoint endpoint = convert_address(address);
   try {
-    return {context, endpoint};
+    tcp::acceptor acceptor(context, endpoint.protocol());
+    acceptor.set_option(tcp::acceptor::reuse_address(true));
+    // Each accepted socket inherits these two options.
+    acceptor.set_option(tcp::no_delay(true));
+    setsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentSocketBytes, sizeof(int));
+    acceptor.bind(endpoint);
+    acceptor.listen();
+    return acceptor;
   } catch (const boost::system::system_error& error) {
     throw InputError(fmt::format("http.listen \"{}\" cannot be bound: {}",
                                  make_origin(endpoint, false).format_authority(), error.code().message()));
@@ -98,9 +105,10 @@ namespace {
 // One event loop with its thread and its connections.
 class LoopWorker {
  public:
-  LoopWorker(const HttpWorker& worker, std::shared_ptr<LoadedHttpConfig> config, size_t max_connection_count)
+  LoopWorker(const HttpWorker& worker, std::shared_ptr<LoadedHttpConfig> config, size_t max_connection_count,
+             ClientHistory& client_history)
       : loop_(worker.loop.get_implementation()),
-        state_{AccessPolicy(config->settings.access), worker.application},
+        state_{AccessPolicy(config->settings.access), worker.application, client_history},
         connections_(max_connection_count),
         config_(std::move(config)),
         thread_([this] {
@@ -117,6 +125,8 @@ class LoopWorker {
 
   [[nodiscard]] long get_connection_count() const { return connection_counter_.use_count() - 1; }
 
+  [[nodiscard]] bool is_full() const { return state_.application.is_full(); }
+
   [[nodiscard]] bool is_backlogged() const { return pending_counter_.use_count() > kMaxPendingConnectionsPerLoop; }
 
   void adopt_connection(FileDescriptor descriptor, const tcp::endpoint& client) {
@@ -125,9 +135,6 @@ class LoopWorker {
       const auto slot = connections_.acquire_slot(client.address().to_string());
       if (!slot) return;
       slot->connection_counter = counter;
-      const int is_enabled = 1;
-      setsockopt(descriptor.get(), IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof(int));
-      setsockopt(descriptor.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentSocketBytes, sizeof(int));
       TcpSocket socket(loop_.get_executor(), client.protocol(), descriptor.get());
       std::ignore = descriptor.release();
       SSL_CTX* tls_context = config_->tls_context ? config_->tls_context->native_handle() : nullptr;
@@ -165,7 +172,8 @@ class HttpServer::Implementation {
       : acceptor_(open_acceptor(context_, config->settings.listen_address)),
         origin_(make_origin(acceptor_.local_endpoint(), config->tls_context.has_value())) {
     const size_t connections_per_loop = (config->settings.max_connection_count + workers.size() - 1) / workers.size();
-    for (const HttpWorker& worker : workers) workers_.emplace_back(worker, config, connections_per_loop);
+    for (const HttpWorker& worker : workers)
+      workers_.emplace_back(worker, config, connections_per_loop, client_history_);
     accept_connection();
     thread_ = std::jthread([this] { context_.run_tasks(); });
   }
@@ -186,7 +194,7 @@ class HttpServer::Implementation {
       if (error) return accept_connection_after(100ms);
       asio::post(context_, [this] { accept_connection(); });  // First, because the rest may throw.
       const auto get_load = [](const LoopWorker& worker) {
-        return std::pair(worker.is_backlogged(), worker.get_connection_count());
+        return std::tuple(worker.is_backlogged(), worker.is_full(), worker.get_connection_count());
       };
       std::ranges::min_element(workers_, {}, get_load)
           ->adopt_connection(FileDescriptor(socket.release()), client_endpoint_);
@@ -203,6 +211,7 @@ class HttpServer::Implementation {
   LoopTimer retry_timer_{context_.get_executor()};
   tcp::endpoint client_endpoint_;
   Origin origin_;
+  ClientHistory client_history_;
   std::list<LoopWorker> workers_;
   std::jthread thread_;
 };

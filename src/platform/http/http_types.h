@@ -88,6 +88,8 @@ class HttpApplication {
   virtual ~HttpApplication() = default;
   // Whether `path` is served without the token.
   [[nodiscard]] virtual bool is_public_path(const std::string& path) const = 0;
+  // Thread-safe. A new connection goes to a loop whose application is full only if every one is.
+  [[nodiscard]] virtual bool is_full() const { return false; }
   virtual HttpResponse handle_request(const HttpRequest& request) = 0;
   // Returns null if the path has no WebSocket; handle_request then answers.
   virtual std::unique_ptr<WebSocketHandler> open_websocket(const HttpRequest& request, WebSocketNotifier notify) = 0;

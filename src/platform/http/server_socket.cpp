@@ -33,6 +33,15 @@ void append_output(ByteSpan bytes) {
   buffer.size += bytes.size();
 }
 
+ServerSocket& get_owner(const SSL* tls) {
+  return *static_cast<ServerSocket*>(BIO_get_data(SSL_get_rbio(tls)));
+}
+
+// Besides the cipher suite, this extension (RFC 6066) is all that OpenSSL lets a client negotiate about records.
+bool has_max_fragment_length(const SSL& tls) {
+  return SSL_SESSION_get_max_fragment_length(SSL_get_session(&tls)) != TLSEXT_max_fragment_length_DISABLED;
+}
+
 }  // namespace
 
 // OpenSSL reads from input_, and writes to the thread's output buffer. Once a RecordWriter has the key, OpenSSL's
@@ -78,13 +87,18 @@ void ServerSocket::prepare_context(SSL_CTX* tls_context) {
         SSL_CIPHER_get_id(SSL_get_pending_cipher(tls)) != TLS1_3_CK_AES_128_GCM_SHA256) {
       return;
     }
-    std::optional<RecordWriter::Secret>& secret =
-        static_cast<ServerSocket*>(BIO_get_data(SSL_get_rbio(tls)))->traffic_secret_;
+    std::optional<RecordWriter::Secret>& secret = get_owner(tls).traffic_secret_;
     size_t size = 0;
     if (OPENSSL_hexstr2buf_ex(secret.emplace().data(), sizeof(RecordWriter::Secret), &size, std::strrchr(line, ' ') + 1,
                               '\0') != 1) {
       secret.reset();
     }
+  });
+  // The BIO has discarded OpenSSL's record of the alert. `value` holds its level and its description.
+  SSL_CTX_set_info_callback(tls_context, [](const SSL* tls, int event, int value) {
+    if (event != SSL_CB_WRITE_ALERT || !get_owner(tls).record_writer_) return;
+    const std::array alert{static_cast<uint8_t>(value >> 8), static_cast<uint8_t>(value)};
+    get_owner(tls).write_records(RecordWriter::ContentType::kAlert, alert, {});
   });
 }
 
@@ -102,20 +116,20 @@ ServerSocket::ServerSocket(EventLoop::Implementation& loop, TcpSocket socket, SS
   SSL_set_accept_state(tls_.get());
 }
 
-void ServerSocket::start_handshake(std::function<void()> on_success) {
+void ServerSocket::start_handshake(BackgroundKind kind, std::function<void()> on_success) {
   if (!tls_) return on_success();
-  receive_input([this, self = shared_from_this(), on_success = std::move(on_success)](ErrorCode error, size_t size) {
-    if (error) return;
-    input_ = ByteSpan(input_buffer_).first(size);
-    post_background_task(get_handshake_kind(), [this, self, on_success] { continue_handshake(on_success); });
-  });
+  if (kind != BackgroundKind::kLaterStep && is_local_client()) kind = BackgroundKind::kLocalFirstStep;
+  receive_input(
+      [this, self = shared_from_this(), kind, on_success = std::move(on_success)](ErrorCode error, size_t size) {
+        if (error) return;
+        input_ = ByteSpan(input_buffer_).first(size);
+        post_background_task(kind, [this, self, on_success] { continue_handshake(on_success); });
+      });
 }
 
-BackgroundKind ServerSocket::get_handshake_kind() const {
-  if (SSL_in_before(tls_.get()) != 1) return BackgroundKind::kLaterStep;
+bool ServerSocket::is_local_client() const {
   ErrorCode error;
-  const bool is_local = socket_.local_endpoint(error).address() == socket_.remote_endpoint(error).address();
-  return is_local ? BackgroundKind::kLocalFirstStep : BackgroundKind::kFirstStep;
+  return socket_.local_endpoint(error).address() == socket_.remote_endpoint(error).address();
 }
 
 void ServerSocket::post_background_task(BackgroundKind kind, EventLoop::Task task) {
@@ -131,11 +145,11 @@ void ServerSocket::continue_handshake(const std::function<void()>& on_success) {
   const bool is_key_unused = get_output_buffer().size == 0;
   send_output();
   if (status == SSL_ERROR_NONE && traffic_secret_) {
-    if (is_key_unused) record_writer_.emplace(*traffic_secret_);
+    if (is_key_unused && !has_max_fragment_length(*tls_)) record_writer_.emplace(*traffic_secret_);
     OPENSSL_cleanse(traffic_secret_->data(), traffic_secret_->size());
   }
   if (status == SSL_ERROR_NONE) on_success();
-  if (status == SSL_ERROR_WANT_READ) start_handshake(on_success);
+  if (status == SSL_ERROR_WANT_READ) start_handshake(BackgroundKind::kLaterStep, on_success);
 }
 
 std::optional<size_t> ServerSocket::decrypt_input(boost::asio::mutable_buffer buffer) {
@@ -198,13 +212,9 @@ bool ServerSocket::encrypt_with_openssl(ByteSpan header, std::span<const ByteSpa
 }
 
 void ServerSocket::send_close_notify() {
-  if (!tls_) return;
-  if (record_writer_) {
-    write_records(RecordWriter::ContentType::kAlert, std::array<uint8_t, 2>{SSL3_AL_WARNING, SSL_AD_CLOSE_NOTIFY}, {});
-  } else {
-    SSL_shutdown(tls_.get());
-    ERR_clear_error();
-  }
+  if (!tls_ || !socket_.is_open() || (SSL_get_shutdown(tls_.get()) & SSL_SENT_SHUTDOWN) != 0) return;
+  SSL_shutdown(tls_.get());
+  ERR_clear_error();
   send_output();
 }
 

@@ -3,7 +3,7 @@
 // A write never waits and keeps no reference to its arguments. It packs all parts into full TLS records, in a buffer
 // that the thread's connections share, and passes them to the kernel in one system call. Only the bytes that the kernel
 // refuses are copied into the connection's own buffer. OpenSSL runs the handshake and decrypts. A RecordWriter
-// encrypts if it supports the negotiated cipher, and OpenSSL otherwise.
+// encrypts if it supports everything that was negotiated, and OpenSSL otherwise.
 //
 // The class is also an AsyncStream, on which Beast parses requests and WebSocket frames.
 #pragma once
@@ -37,7 +37,8 @@ class ServerSocket : public std::enable_shared_from_this<ServerSocket> {
   ServerSocket(EventLoop::Implementation& loop, TcpSocket socket, SSL_CTX* tls_context);
 
   // Runs the TLS handshake, if any, in the loop's background tasks. Does not call on_success if the handshake fails.
-  void start_handshake(std::function<void()> on_success);
+  // `kind` is that of its first step, unless the client is on this machine.
+  void start_handshake(BackgroundKind kind, std::function<void()> on_success);
   // At most one at a time. close() cancels it.
   void post_background_task(BackgroundKind kind, EventLoop::Task task);
   // Sends `header` and `parts` after all earlier bytes. A failure closes the socket.
@@ -50,6 +51,8 @@ class ServerSocket : public std::enable_shared_from_this<ServerSocket> {
   }
   // Whether the client has closed at least its side of the connection.
   [[nodiscard]] bool is_abandoned();
+  // Ends the TLS stream. Does nothing before the end of the handshake, after a fatal alert or a second time.
+  void send_close_notify();
   // Pending operations then fail.
   void close();
 
@@ -116,11 +119,10 @@ class ServerSocket : public std::enable_shared_from_this<ServerSocket> {
   [[nodiscard]] bool has_buffered_input() const { return !input_.empty() || SSL_has_pending(tls_.get()) == 1; }
   // Returns 0 if OpenSSL needs more input, and nothing if the stream has ended or is invalid.
   std::optional<size_t> decrypt_input(boost::asio::mutable_buffer buffer);
-  [[nodiscard]] BackgroundKind get_handshake_kind() const;
+  [[nodiscard]] bool is_local_client() const;
   void continue_handshake(const std::function<void()>& on_success);
   void write_records(RecordWriter::ContentType type, ByteSpan header, std::span<const ByteSpan> parts);
   bool encrypt_with_openssl(ByteSpan header, std::span<const ByteSpan> parts);
-  void send_close_notify();
   // Sends and empties the thread's output buffer.
   void send_output();
   // Returns the number of bytes that the kernel took.

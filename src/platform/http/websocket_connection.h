@@ -44,7 +44,9 @@ class WebSocketConnection : public std::enable_shared_from_this<WebSocketConnect
         connection_slot_(std::move(connection_slot)) {}
   ~WebSocketConnection() { stream_->close(); }
 
-  void accept_upgrade(const boost::beast::http::request<boost::beast::http::empty_body>& request, WriteSignal& signal) {
+  // After the response, handle_result is told whether the handler has closed at once, as one that refuses does.
+  void accept_upgrade(const boost::beast::http::request<boost::beast::http::empty_body>& request, WriteSignal& signal,
+                      std::function<void(bool is_refused)> handle_result) {
     namespace beast = boost::beast;
     signal.resume_writing = [connection = weak_from_this()] {
       if (const auto self = connection.lock(); self) self->write_messages();
@@ -62,11 +64,13 @@ class WebSocketConnection : public std::enable_shared_from_this<WebSocketConnect
       }
     });
     socket_.read_message_max(kMaxWebSocketMessageSize);
-    socket_.async_accept(request, [this, self = shared_from_this()](beast::error_code error) {
-      if (error) return;
-      read_message();
-      write_messages();
-    });
+    socket_.async_accept(
+        request, [this, self = shared_from_this(), handle_result = std::move(handle_result)](beast::error_code error) {
+          if (error) return;
+          read_message();
+          write_messages();
+          handle_result(handler_ == nullptr);
+        });
   }
 
   void abort_connection() {

@@ -1,8 +1,10 @@
 #include "platform/http/http_server.h"
 
 #include <arpa/inet.h>
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <poll.h>
+#include <sys/epoll.h>
 #include <sys/socket.h>
 #include <zlib.h>
 
@@ -91,9 +93,26 @@ struct GatherApplication final : HttpApplication {
     return std::make_unique<GatherHandler>(message_sizes);
   }
 
+  [[nodiscard]] bool is_full() const override { return is_full_now; }
+
   std::string name;
+  std::atomic<bool> is_full_now = false;
   std::shared_ptr<const StaticContent> content;
   std::vector<size_t> message_sizes;
+};
+
+struct RefusingApplication final : HttpApplication {
+  struct Refusal final : WebSocketHandler {
+    void receive_message(ByteSpan /*message*/) override {}
+    [[nodiscard]] bool is_closed() const override { return true; }
+  };
+
+  [[nodiscard]] bool is_public_path(const std::string& /*path*/) const override { return true; }
+  HttpResponse handle_request(const HttpRequest& /*request*/) override { return {}; }
+  std::unique_ptr<WebSocketHandler> open_websocket(const HttpRequest& /*request*/,
+                                                   WebSocketNotifier /*notify*/) override {
+    return std::make_unique<Refusal>();
+  }
 };
 
 struct DeferringApplication final : HttpApplication {
@@ -116,7 +135,10 @@ struct DeferringApplication final : HttpApplication {
 
 class RawConnection {
  public:
-  explicit RawConnection(const HttpServer& server) : socket_(socket(AF_INET, SOCK_STREAM, 0)) {
+  explicit RawConnection(const HttpServer& server, uint32_t source_ip = INADDR_LOOPBACK)
+      : socket_(socket(AF_INET, SOCK_STREAM, 0)) {
+    const sockaddr_in source{AF_INET, 0, {htonl(source_ip)}};
+    EXPECT_EQ(bind(socket_.get(), reinterpret_cast<const sockaddr*>(&source), sizeof(source)), 0);
     const sockaddr_in address{AF_INET, htons(server.get_origin().port), {htonl(INADDR_LOOPBACK)}};
     EXPECT_EQ(connect(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)), 0);
   }
@@ -135,9 +157,12 @@ class RawConnection {
   FileDescriptor socket_;
 };
 
-class TlsWebSocket {
+class TlsClient {
  public:
-  explicit TlsWebSocket(const HttpServer& server, const std::string& cipher) : connection_(server) {
+  // Does not start the TLS handshake.
+  explicit TlsClient(const HttpServer& server, const std::string& cipher = "TLS_AES_128_GCM_SHA256",
+                     uint32_t source_ip = INADDR_LOOPBACK)
+      : connection_(server, source_ip) {
     if (cipher.starts_with("TLS_")) {
       SSL_set_ciphersuites(tls_.get(), cipher.c_str());
     } else {
@@ -145,11 +170,16 @@ class TlsWebSocket {
       SSL_set_cipher_list(tls_.get(), cipher.c_str());
     }
     SSL_set_fd(tls_.get(), connection_.get_descriptor());
-    EXPECT_EQ(SSL_connect(tls_.get()), 1);
-    const std::string request = std::string(kUpgradeRequest) + "\r\n";
-    SSL_write(tls_.get(), request.data(), static_cast<int>(request.size()));
-    EXPECT_THAT(read_record(), StartsWith("HTTP/1.1 101"));
   }
+
+  // Completes the handshake, and returns the response's first record.
+  std::string send_request(const std::string& head) {
+    EXPECT_EQ(SSL_connect(tls_.get()), 1);
+    const std::string request = head + "\r\n";
+    SSL_write(tls_.get(), request.data(), static_cast<int>(request.size()));
+    return read_record();
+  }
+  void open_websocket() { EXPECT_THAT(send_request(std::string(kUpgradeRequest)), StartsWith("HTTP/1.1 101")); }
 
   SSL* get_tls() { return tls_.get(); }
   // The plaintext of the next TLS record. Empty at the end of the stream.
@@ -428,7 +458,8 @@ TEST_F(HttpServerTest, SendsGatheredMessagesInFullTlsRecordsToAClientThatReadsLa
   const HttpServer server(make_tls_config("server"), application);
   for (const char* cipher :
        {"TLS_AES_128_GCM_SHA256", "TLS_CHACHA20_POLY1305_SHA256", "ECDHE-ECDSA-AES128-GCM-SHA256"}) {
-    TlsWebSocket client(server, cipher);
+    TlsClient client(server, cipher);
+    client.open_websocket();
     std::this_thread::sleep_for(100ms);
     for (auto [size, expected] : sizes_and_headers) {
       for (size_t index = 0; index < size; ++index) expected += static_cast<char>(index % 251);
@@ -443,7 +474,8 @@ TEST_F(HttpServerTest, SendsGatheredMessagesInFullTlsRecordsToAClientThatReadsLa
 TEST_F(HttpServerTest, AnswersEachKeyUpdateOnceAndEndsWithCloseNotify) {
   GatherApplication application;
   const HttpServer server(make_tls_config("server"), application);
-  TlsWebSocket client(server, "TLS_AES_128_GCM_SHA256");
+  TlsClient client(server);
+  client.open_websocket();
   int update_count = 0;
   SSL_set_msg_callback_arg(client.get_tls(), &update_count);
   SSL_set_msg_callback(
@@ -463,6 +495,67 @@ TEST_F(HttpServerTest, AnswersEachKeyUpdateOnceAndEndsWithCloseNotify) {
   EXPECT_EQ(SSL_get_shutdown(client.get_tls()), SSL_RECEIVED_SHUTDOWN);
 }
 
+TEST_F(HttpServerTest, AResponseKeepsToTheNegotiatedRecordSizeAndEndsWithCloseNotify) {
+  GatherApplication application;
+  application.name = std::string(40'000, 'a');
+  const HttpServer server(make_tls_config("server"), application);
+  for (const uint8_t mode : {TLSEXT_max_fragment_length_DISABLED, TLSEXT_max_fragment_length_4096}) {
+    TlsClient client(server);
+    SSL_set_tlsext_max_fragment_length(client.get_tls(), mode);
+    std::string response = client.send_request("GET / HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n");
+    for (std::string record; !(record = client.read_record()).empty();) response += record;
+    EXPECT_TRUE(response.ends_with("\r\n\r\n" + application.name)) << response.size();
+    EXPECT_EQ(SSL_get_shutdown(client.get_tls()), SSL_RECEIVED_SHUTDOWN);
+  }
+}
+
+TEST_F(HttpServerTest, AnswersACorruptRecordWithAnAlert) {
+  GatherApplication application;
+  const HttpServer server(make_tls_config("server"), application);
+  TlsClient client(server);
+  client.open_websocket();
+  const std::string record = std::string("\x17\x03\x03\x00\x20", 5) + std::string(0x20, 'x');
+  send(SSL_get_fd(client.get_tls()), record.data(), record.size(), MSG_NOSIGNAL);
+  ERR_clear_error();
+  EXPECT_EQ(client.read_record(), "");
+  EXPECT_EQ(ERR_GET_REASON(ERR_get_error()), SSL_R_SSLV3_ALERT_BAD_RECORD_MAC);
+}
+
+TEST_F(HttpServerTest, AMonitorsHandshakePrecedesANewcomersAndARefusedViewersFollows) {
+  constexpr uint32_t kRefusedIp = 0x7F000002;
+  constexpr uint32_t kNewcomerIp = 0x7F000003;
+  constexpr uint32_t kMonitorIp = 0x7F000004;
+  RefusingApplication application;
+  EventLoop loop;
+  const HttpServer server(load_http_config(make_tls_config("server")), {{loop, application}});
+  const std::string cipher = "TLS_AES_128_GCM_SHA256";
+  TlsClient(server, cipher, kRefusedIp).open_websocket();
+  TlsClient(server, cipher, kMonitorIp).send_request("GET /healthz HTTP/1.1\r\nHost: localhost\r\n");
+
+  // The loop adopts connections in order, so it has adopted these three when it answers the fourth.
+  std::array clients{TlsClient(server, cipher, kRefusedIp), TlsClient(server, cipher, kNewcomerIp),
+                     TlsClient(server, cipher, kMonitorIp)};
+  TlsClient(server).send_request("GET / HTTP/1.1\r\nHost: localhost\r\n");
+  // Epoll lists sockets in the order in which they became readable.
+  const FileDescriptor epoll(epoll_create1(0));
+  std::promise<void> hellos_sent;
+  loop.post_task([&] {
+    for (uint32_t index = 0; index < clients.size(); ++index) {
+      SSL* tls = clients.at(index).get_tls();
+      epoll_event event{.events = EPOLLIN | EPOLLONESHOT, .data = {.u32 = index}};
+      epoll_ctl(epoll.get(), EPOLL_CTL_ADD, SSL_get_fd(tls), &event);
+      fcntl(SSL_get_fd(tls), F_SETFL, O_NONBLOCK);
+      SSL_connect(tls);
+    }
+    hellos_sent.set_value();
+  });
+  hellos_sent.get_future().wait();
+  std::vector<uint32_t> answered_indexes;
+  for (epoll_event event{}; answered_indexes.size() < clients.size() && epoll_wait(epoll.get(), &event, 1, -1) == 1;)
+    answered_indexes.push_back(uint32_t{event.data.u32});
+  EXPECT_THAT(answered_indexes, testing::ElementsAre(2, 1, 0));
+}
+
 TEST_F(HttpServerTest, GivesEachConnectionToTheLoopWithTheFewest) {
   std::array<EventLoop, 3> loops;
   std::array<GatherApplication, 3> applications;
@@ -477,6 +570,11 @@ TEST_F(HttpServerTest, GivesEachConnectionToTheLoopWithTheFewest) {
     RawConnection& connection = connections.emplace_back(server);
     connection.exchange_bytes("GET / HTTP/1.1\r\nHost: localhost\r\n\r\n");
     EXPECT_EQ(connection.exchange_bytes("", "."), applications.at(index % 3).name);
+  }
+  applications[0].is_full_now = applications[1].is_full_now = true;
+  for (size_t index = 0; index < 3; ++index) {
+    connections.emplace_back(server).exchange_bytes("GET / HTTP/1.1\r\nHost: localhost\r\n\r\n");
+    EXPECT_EQ(connections.back().exchange_bytes("", "."), "loop 2.");
   }
 }
 
