@@ -296,7 +296,12 @@ class AirTest(SiteTestCase):
 
     def test_a_camera_goes_off_the_air_before_it_connects(self):
         self.start_gateway()
-        self.assertEqual(self.run_air("off", "--camera", "3"), (0, "the site is on the air; camera 3 is off the air\n"))
+        exit_code, output = self.run_air("off", "--camera", "3")
+        self.assertEqual(exit_code, 3)
+        self.assertIn("knows no camera", output)
+        expected = (0, "the site is on the air; camera 3 is off the air\n")
+        self.assertEqual(self.run_air("show"), expected)
+        self.assertEqual(self.run_air("off", "--camera", "3", "--absent", "camera-3"), expected)
         self.assertEqual(self.run_air("on", "--camera", "3"), ON_AIR)
 
     def test_an_off_for_a_camera_beside_the_known_ones_applies_and_exits_with_3(self):

@@ -176,10 +176,11 @@ std::optional<HttpResponse> AirEndpoint::poll_command(const Command& command, co
   }
   // A camera that has never connected is hidden too, but the operator has more likely mistaken the index.
   if (const std::set<uint16_t> indexes = air_switch.list_known_cameras();
-      command.is_off_air && command.camera_index && !indexes.empty() && !indexes.contains(*command.camera_index)) {
-    return describe_partial_confirmation(fmt::format("{}{}. This gateway knows only camera {}, so check the index",
-                                                     kMissingSourcesPrefix, format_camera_source(*command.camera_index),
-                                                     fmt::join(indexes, ", ")));
+      command.is_off_air && command.camera_index && !indexes.contains(*command.camera_index)) {
+    return describe_partial_confirmation(
+        fmt::format("{}{}. This gateway knows {}, so check the index", kMissingSourcesPrefix,
+                    format_camera_source(*command.camera_index),
+                    indexes.empty() ? "no camera" : fmt::format("only camera {}", fmt::join(indexes, ", "))));
   }
   return describe_state();
 }
