@@ -26,6 +26,9 @@ constexpr int kMinSampleRate = 4000;
 constexpr int kMaxSampleRate = 768'000;
 // Of the length that a file states.
 constexpr Duration kMaxMissingDuration = 1s;
+constexpr long kMaxMp3JunkSize = 1024;  // The default of libmpg123.
+// Of a WAV or AIFF file, whose first chunk states the size of the rest in 32 bits.
+constexpr uintmax_t kMaxChunkFileSize = uintmax_t{UINT32_MAX} + 8;
 constexpr const char* kConversionAdvice = "convert it with `ffmpeg -i FILE -ac 2 piece.flac`";
 
 // Converts stereo floats of any rate to the samples of a Piece.
@@ -133,16 +136,25 @@ std::vector<int16_t> decode_file(SNDFILE* file, const SF_INFO& info) {
   });
 }
 
-// libsndfile stops at the estimated length, which cuts off most of a file with a variable rate and no Xing header.
-std::vector<int16_t> decode_mp3_file(const fs::path& path, SF_INFO info) {
-  const std::unique_ptr<mpg123_handle, decltype(&mpg123_delete)> decoder(mpg123_new(nullptr, nullptr), mpg123_delete);
+using Mp3Decoder = std::unique_ptr<mpg123_handle, decltype(&mpg123_delete)>;
+
+// The stream ends where over max_junk_size bytes hold no frame. With -1, it ends with the file.
+Mp3Decoder open_mp3_file(const fs::path& path, const SF_INFO& info, long max_junk_size) {
+  Mp3Decoder decoder(mpg123_new(nullptr, nullptr), mpg123_delete);
   mpg123_param(decoder.get(), MPG123_ADD_FLAGS, MPG123_QUIET, 0);
+  mpg123_param(decoder.get(), MPG123_RESYNC_LIMIT, max_junk_size, 0);
   mpg123_format_none(decoder.get());
   mpg123_format(decoder.get(), info.samplerate, info.channels, MPG123_ENC_FLOAT_32);
   if (mpg123_open(decoder.get(), path.c_str()) != MPG123_OK || mpg123_scan(decoder.get()) != MPG123_OK)
     throw InputError(fmt::format("it is damaged ({})", mpg123_strerror(decoder.get())));
-  info.frames = std::max<sf_count_t>(0, mpg123_length(decoder.get()));
-  // Tags or other data may follow the last frame, so only missing samples count as damage.
+  return decoder;
+}
+
+// libsndfile stops at the estimated length, which cuts off most of a file with a variable rate and no Xing header.
+std::vector<int16_t> decode_mp3_file(const fs::path& path, SF_INFO info) {
+  // Tags or other data may follow the last frame, so such data counts as damage only if further frames follow it.
+  info.frames = std::max<sf_count_t>(0, mpg123_length(open_mp3_file(path, info, /*max_junk_size=*/-1).get()));
+  const Mp3Decoder decoder = open_mp3_file(path, info, kMaxMp3JunkSize);
   return decode_samples(info, [&](std::span<float> block, const char*& /*error*/) {
     size_t size = 0;
     while (mpg123_read(decoder.get(), block.data(), block.size_bytes(), &size) == MPG123_NEW_FORMAT && size == 0) {
@@ -162,8 +174,13 @@ Piece load_piece(const fs::path& path) try {
   if (file == nullptr)
     throw InputError(fmt::format("it is not an intact WAV, AIFF, FLAC, MP3 or Ogg file; {}", kConversionAdvice));
   check_format(info);
-  if ((info.format & SF_FORMAT_TYPEMASK) == SF_FORMAT_OGG) refuse_chained_ogg(path);
-  const bool is_mp3 = (info.format & SF_FORMAT_TYPEMASK) == SF_FORMAT_MPEG;
+  const int type = info.format & SF_FORMAT_TYPEMASK;
+  if (type == SF_FORMAT_OGG) refuse_chained_ogg(path);
+  if ((type == SF_FORMAT_WAV || type == SF_FORMAT_WAVEX || type == SF_FORMAT_AIFF) &&
+      fs::file_size(path, error) > kMaxChunkFileSize) {
+    throw InputError(fmt::format("it exceeds the 4 GiB that a WAV or AIFF header can describe; {}", kConversionAdvice));
+  }
+  const bool is_mp3 = type == SF_FORMAT_MPEG;
   return {.name = path.filename(), .samples = is_mp3 ? decode_mp3_file(path, info) : decode_file(file.get(), info)};
 } catch (const InputError& error) {
   throw InputError(

@@ -29,4 +29,4 @@ def check_duration():
     )
 
 
-run_case(check_duration, expected_failure="deterministic")
+run_case(check_duration)

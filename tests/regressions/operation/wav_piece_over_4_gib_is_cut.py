@@ -33,4 +33,4 @@ def check_duration():
     )
 
 
-run_case(check_duration, expected_failure="intermittent")
+run_case(check_duration)
