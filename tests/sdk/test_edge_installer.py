@@ -207,3 +207,22 @@ class EdgeInstallerTest(unittest.TestCase):
         self.assertIn(b"expected ticket_keys", result.stderr)
         self.assertEqual((self.root / "etc/edge.toml").read_text(), installed_text)
         self.assertEqual((self.root / "calls").read_text(), "")
+
+    def test_an_older_space_file_makes_a_show_public_only_after_a_new_edit(self):
+        space_file = self.root / "space.toml"
+        older_file = shutil.copy2(space_file, self.root / "older.toml")
+        self.create_key("shop")
+        self.write_ticket_bundles()
+        self.assertEqual(self.install_bundle().stdout, b"reloaded\n")
+        shutil.copy2(older_file, space_file)
+        result = subprocess.run([EXECUTABLE, "bundle", space_file], capture_output=True, check=False)
+        self.assertEqual(result.returncode, 2)
+        self.assertIn(b"would change public", result.stderr)
+        shutil.rmtree(self.root / "bundles")  # Only the edge's machine still knows of the tickets.
+        run_program(EXECUTABLE, "bundle", space_file)
+        self.assertIn(b"public is from an older space file", self.install_bundle().stderr)
+        self.assertFalse(self.read_installed_audience()["public"])
+        shutil.rmtree(self.root / "bundles")
+        self.write_bundles(SPACE_FILE)
+        self.assertEqual(self.install_bundle().stdout, b"reloaded\n")
+        self.assertTrue(self.read_installed_audience()["public"])

@@ -8,6 +8,7 @@
 #include "platform/security/content_hash.h"
 #include "platform/security/private_file.h"
 #include "platform/tickets/ticket_gate.h"
+#include "tools/space/access_times.h"
 #include "tools/space/bundle_directory.h"
 #include "tools/space/machine_records.h"
 #include "tools/space/space_directory.h"
@@ -120,8 +121,9 @@ void remove_unconfirmed_tokens(const SpaceFile& space, const fs::path& output_di
 
 class BundleBuilder {
  public:
-  BundleBuilder(const SpaceFile& space, const SpaceDirectory& directory)
-      : space_(space),
+  BundleBuilder(const BundleOptions& options, const SpaceFile& space, const SpaceDirectory& directory)
+      : options_(options),
+        space_(space),
         directory_(directory),
         serials_(list_valid_credentials(directory)),
         revocation_list_(read_file(directory.get_revocation_path(), kMaxRevocationListSize)) {
@@ -169,7 +171,7 @@ class BundleBuilder {
       file.http->token_file = add_file("token", read_or_create_token(identity));
     }
     add_file("revocations.crl", revocation_list_);
-    add_file("gateway.toml", format_header(bundle) + format_gateway_file(file));
+    add_settings(bundle / "gateway.toml", format_gateway_file(file));
   }
 
   void add_edge(const EdgeSiteDescription& site, uint16_t index) {
@@ -194,15 +196,18 @@ class BundleBuilder {
     }
     if (fs::path& path = file.audience.revoked_tickets_file; !path.empty())
       path = add_file("revoked-tickets.txt", read_file(path, kMaxRevokedTicketsFileSize));
-    add_file("edge.toml", format_header(bundle) + format_edge_file(file));
+    add_settings(bundle / "edge.toml", format_edge_file(file));
   }
 
-  // The comment of a bundle's last file. viewcast-install-bundle refuses an archive that lacks a file in its list.
-  [[nodiscard]] std::string format_header(const fs::path& bundle) const {
+  // Adds a bundle's last file. viewcast-install-bundle refuses an archive that lacks a file that its comment lists.
+  void add_settings(const fs::path& path, const std::string& settings) {
+    const fs::path bundle = path.parent_path();
     std::string text = std::string(kGeneratedNotice) + "# Bundled files:";
     for (auto file = files_.lower_bound(bundle); file != files_.end() && file->first.parent_path() == bundle; ++file)
       text += fmt::format(" {}", file->first.filename().string());
-    return text + "\n";
+    files_[path] =
+        fmt::format("{}\n{}{}", text,
+                    format_access_times(settings, options_.output_directory / path, options_.space_file), settings);
   }
 
   void add_client(const Identity& client, const std::vector<std::string>& server_addresses, bool needs_revocations) {
@@ -235,6 +240,7 @@ class BundleBuilder {
     return read_private_file(path, kMaxTokenFileSize);
   }
 
+  const BundleOptions& options_;
   const SpaceFile& space_;
   const SpaceDirectory& directory_;
   std::map<Identity, CredentialSerial> serials_;
@@ -267,7 +273,7 @@ BundleReport write_bundles(const BundleOptions& options) {
   remove_unconfirmed_tokens(space, options.output_directory, directory, report);
   issue_missing_credentials(space, directory, report);
   if (!space.audience.edge_sites.empty()) check_revoked_tickets(space.audience.config.revoked_tickets_file, report);
-  const BundleFiles files = BundleBuilder(space, directory).build_files();
+  const BundleFiles files = BundleBuilder(options, space, directory).build_files();
   std::ranges::move(record_machines(space, options.output_directory, directory), std::back_inserter(report.warnings));
   for (const SiteDescription& site : space.sites) {
     const std::string& site_name = site.file.gateway.layout.site_name;
