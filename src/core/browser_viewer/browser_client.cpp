@@ -1,6 +1,17 @@
 #include "core/browser_viewer/browser_client.h"
 
 namespace viewcast {
+namespace {
+
+ServerRefusal describe_refusal(const DialRefusal& refusal) {
+  ServerRefusal result{.is_full = refusal.is_full()};
+  if (refusal.reason == SessionEndReason::kCpuFull) result.detail = RefusalDetail::make_cpu_full(refusal.site);
+  if (refusal.reason == SessionEndReason::kEgressFull)
+    result.detail = RefusalDetail::make_uplink_full(refusal.site, BitRate());
+  return result;
+}
+
+}  // namespace
 
 void BrowserClient::record_socket_open(TimePoint now, PeerId socket) {
   if (dialer_.has_socket(socket)) viewer_.open_socket(now, socket, /*is_standby=*/dialer_.is_on_trial(socket));
@@ -23,12 +34,16 @@ void BrowserClient::record_suspension(TimePoint now) {
 }
 
 TimePoint BrowserClient::advance(TimePoint now) {
-  const ViewerCore* core = viewer_.get_core();
+  ViewerCore* core = viewer_.get_core();
   GatewayAvailability availability = GatewayAvailability::kNone;
   if (core != nullptr && core->is_handshake_deferred()) availability = GatewayAvailability::kDeferring;
   if (core != nullptr && core->get_active_gateway() != PeerId::kNone) availability = GatewayAvailability::kActive;
   // The dialer is first, so that an edge that it activates is sent the view in this call.
   const TimePoint dial_time = dialer_.advance(now, availability);
+  if (core != nullptr) {
+    const std::optional<DialRefusal> refusal = dialer_.find_refusal();
+    core->set_server_refusal(refusal ? std::optional(describe_refusal(*refusal)) : std::nullopt);
+  }
   return std::min(dial_time, viewer_.advance(now));
 }
 
@@ -42,9 +57,13 @@ void BrowserClient::on_move_request(PeerId socket, const StreamHello& hello) {
   dialer_.record_move_request(receive_time_, socket, hello);
 }
 
-void BrowserClient::on_end(PeerId socket, const StreamHello& hello, SessionEndReason reason) {
+void BrowserClient::on_parent_state(PeerId socket, bool has_parent) {
+  dialer_.record_parent_state(receive_time_, socket, has_parent);
+}
+
+void BrowserClient::on_end(PeerId socket, const StreamHello& hello, SessionEndReason reason, Duration retry_delay) {
   if (reason == SessionEndReason::kReplaced) dialer_.stop_dialing();
-  dialer_.record_refusal(socket, hello);
+  dialer_.record_refusal(socket, hello, reason, retry_delay);
 }
 
 void BrowserClient::close_socket(TimePoint now, PeerId socket) {

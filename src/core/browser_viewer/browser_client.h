@@ -44,6 +44,8 @@ class BrowserClient final : BrowserSockets, SocketOpener {
   [[nodiscard]] const std::string& get_site_name() const { return site_name_; }
   // As the server that accepted it last has listed them.
   [[nodiscard]] const std::vector<std::string>& get_site_urls() const { return site_urls_; }
+  // Why the servers refuse the client. Unlike the refusals of streams, it needs no core.
+  [[nodiscard]] std::optional<DialRefusal> find_refusal() const { return dialer_.find_refusal(); }
   [[nodiscard]] bool has_edges() const { return dialer_.has_edges(); }
   // Another viewer has taken over its ticket. It then closes its sockets, and opens none again.
   [[nodiscard]] bool is_replaced() const { return dialer_.is_stopped(); }
@@ -52,7 +54,8 @@ class BrowserClient final : BrowserSockets, SocketOpener {
   void send_message(PeerId socket, ByteSpan message) override { host_.send_message(socket, message); }
   void on_hello(PeerId socket, const StreamHello& hello) override;
   void on_move_request(PeerId socket, const StreamHello& hello) override;
-  void on_end(PeerId socket, const StreamHello& hello, SessionEndReason reason) override;
+  void on_parent_state(PeerId socket, bool has_parent) override;
+  void on_end(PeerId socket, const StreamHello& hello, SessionEndReason reason, Duration retry_delay) override;
   void open_socket(PeerId socket, const std::string& url) override { host_.open_socket(socket, url); }
   void close_socket(TimePoint now, PeerId socket) override;
   void activate_socket(TimePoint now, PeerId socket) override { viewer_.activate_socket(now, socket); }

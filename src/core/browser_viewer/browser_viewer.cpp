@@ -6,8 +6,6 @@
 namespace viewcast {
 namespace {
 
-constexpr Duration kMaxRedialTime = 4s;  // ServerDialer's longest delay, and a handshake.
-
 // Browsers delay a nested timer by at least 4 ms. The core adds the delay of polls that it measures.
 constexpr Duration kWakeupMargin = 6ms;
 constexpr size_t kMaxFrameRecordSize = kMaxFrameSize + 512;
@@ -73,23 +71,23 @@ BrowserViewer::Error BrowserViewer::receive_record(TimePoint now, PeerId socket,
     if (record.type == RecordType::kHello) session.hello = decode_message<StreamHello>(record.content);
     return session.hello ? Error() : "the server sent a malformed hello";
   }
+  if (record.type == RecordType::kRetryDelay) {
+    session.retry_delay = decode_message<StreamRetryDelay>(record.content).value_or(StreamRetryDelay{}).delay;
+    return std::nullopt;
+  }
   if (record.type == RecordType::kEnd && !record.content.empty()) {
     const SessionEndReason reason{record.content[0]};
-    sockets_.on_end(socket, *session.hello, reason);
-    if (core_ && (reason == SessionEndReason::kAccessEnded || reason == SessionEndReason::kReplaced)) {
+    sockets_.on_end(socket, *session.hello, reason, session.retry_delay);
+    if (core_ && (reason == SessionEndReason::kAccessEnded || reason == SessionEndReason::kReplaced))
       core_->set_access_denied(true);
-    } else if (core_ && reason != SessionEndReason::kUpstreamLost) {
-      const SiteId site = make_site_id(session.hello->site_name);
-      core_->record_server_refusal(
-          reason == SessionEndReason::kCpuFull ? RefusalDetail::make_cpu_full(site) : RefusalDetail(),
-          now + kMaxRedialTime);
-    }
     const ByteSpan text = record.content.subspan(1);
     return text.empty() ? format_end_reason(reason) : std::string(text.begin(), text.end());
   }
   if (!session.is_accepted) {
     if (Error error = accept_server(now, socket)) return error;
   }
+  if (record.type == RecordType::kParentState && !record.content.empty())
+    sockets_.on_parent_state(socket, record.content[0] != 0);
   // The edge repeats its states after the activation.
   if (session.is_standby && record.type != RecordType::kHeader && record.type != RecordType::kMove) return std::nullopt;
   core_->set_access_denied(false);

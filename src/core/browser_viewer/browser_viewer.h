@@ -17,9 +17,11 @@ class BrowserSockets {
   virtual void on_hello(PeerId socket, const StreamHello& hello) = 0;
   // The edge asks the viewer to connect to another one, and then to close this socket.
   virtual void on_move_request(PeerId /*socket*/, const StreamHello& /*hello*/) {}
+  virtual void on_parent_state(PeerId /*socket*/, bool /*has_parent*/) {}
   // The server has refused or ended the session, and receive_message returns the reason's text. `hello` is the
   // server's, for which on_hello is not called after a refusal.
-  virtual void on_end(PeerId /*socket*/, const StreamHello& /*hello*/, SessionEndReason /*reason*/) {}
+  virtual void on_end(PeerId /*socket*/, const StreamHello& /*hello*/, SessionEndReason /*reason*/,
+                      Duration /*retry_delay*/) {}
 };
 
 class BrowserViewer final : GatewayChannel {
@@ -54,6 +56,7 @@ class BrowserViewer final : GatewayChannel {
     bool is_accepted = false;  // on_hello has been called.
     TimePoint last_receive_time;
     Duration clock_offset{};
+    Duration retry_delay{};
     std::optional<uint32_t> clock_id;
     std::shared_ptr<ByteVector> partial_record;
     std::map<Topic, ByteVector> sent_states;

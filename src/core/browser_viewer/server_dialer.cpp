@@ -15,7 +15,8 @@ constexpr Duration kTimeoutStagger = 1s;
 // So the first attempt is shorter if another server has the same host.
 constexpr Duration kSharedHostTimeout = 1500ms;
 constexpr Duration kMinRetryDelay = 200ms;
-constexpr Duration kMaxRetryDelay = 2s;
+constexpr Duration kMaxRetryDelay = 2s;  // Unless the server has stated a longer one.
+constexpr Duration kMaxStatedRetryDelay = 60s;
 // Of the retries at a gateway that lacks CPU time. A refusal costs it as much as serving a viewer for over a second.
 constexpr double kDeferredRetryShare = 0.125;
 // When a page resumes from a stall, its timers run before the messages that have waited.
@@ -34,6 +35,8 @@ constexpr Duration kAttemptStagger = 200ms;
 constexpr size_t kMaxAttemptCount = 4;
 // The old edge serves the viewer until the new one has had time to get its view and its streams.
 constexpr Duration kHandoverTime = 1s;
+// The edges below one origin lose and regain their parents less than this far apart.
+constexpr Duration kMinAdvantageDuration = 500ms;
 // Trials are spread over this time, so that they do not add to a burst of joins.
 constexpr Duration kMinTrialDelay = 1s;
 constexpr Duration kMaxTrialDelay = 6s;
@@ -52,6 +55,11 @@ std::string normalize_url(std::string_view url) {
   if (url.substr(0, path_index).ends_with(default_port))
     result.erase(path_index - default_port.size(), default_port.size());
   return result;
+}
+
+// A server's viewers fail together, and must not return together.
+Duration apply_jitter(Random& random, Duration delay) {
+  return from_seconds(to_seconds(delay) * random.draw_uniform(0.5, 1.5));
 }
 
 std::string_view get_host_name(std::string_view url) {
@@ -115,6 +123,7 @@ void ServerDialer::record_hello(TimePoint now, PeerId socket, const StreamHello&
   connection.site_name = hello.site_name;
   connection.server_index = hello.server_index;
   servers_[connection.server].retry_delay = {};
+  servers_[connection.server].refusal.reset();
   // The next advance concludes a trial.
   if (connection.phase != Phase::kOnTrial) connection.phase = Phase::kAccepted;
   active_time_ = std::min(active_time_, now);
@@ -137,19 +146,34 @@ void ServerDialer::record_move_request(TimePoint now, PeerId socket, const Strea
   adopt_urls(hello);
 }
 
-void ServerDialer::record_refusal(PeerId socket, const StreamHello& hello) {
-  servers_[get_connection(socket).server].retry_delay = kMaxRetryDelay;
+void ServerDialer::record_parent_state(TimePoint now, PeerId socket, bool has_parent) {
+  Connection& connection = get_connection(socket);
+  if (std::exchange(connection.has_parent, has_parent) == has_parent) return;
+  connection.parent_change_time = now;
+  if (has_parent || !connection.is_accepted()) return;
+  // The search for a standby starts anew, and at once for a viewer that has none.
+  recent_trial_count_ = 0;
+  const bool has_standby = find_connection(Phase::kStandby) != nullptr;
+  trial_time_ = has_standby ? kNever : now + apply_jitter(random_, kMinAdvantageDuration);
+}
+
+void ServerDialer::record_refusal(PeerId socket, const StreamHello& hello, SessionEndReason reason,
+                                  Duration retry_delay) {
+  Connection& connection = get_connection(socket);
+  connection.refusal = {.reason = reason, .site = make_site_id(hello.site_name)};
+  servers_[connection.server].retry_delay = std::clamp(retry_delay, kMaxRetryDelay, kMaxStatedRetryDelay);
   adopt_urls(hello);
 }
 
 void ServerDialer::delay_retry(TimePoint now, Server& server) {
-  server.retry_delay = std::clamp(2 * server.retry_delay, kMinRetryDelay, kMaxRetryDelay);
-  // A server's viewers fail together, and must not return together.
-  server.retry_time = now + from_seconds(to_seconds(server.retry_delay) * random_.draw_uniform(0.5, 1.5));
+  if (!server.refusal) server.retry_delay = std::clamp(2 * server.retry_delay, kMinRetryDelay, kMaxRetryDelay);
+  server.retry_time = now + apply_jitter(random_, server.retry_delay);
 }
 
 void ServerDialer::record_failure(TimePoint now, PeerId socket, std::string error) {
-  Server& server = servers_[get_connection(socket).server];
+  const Connection& connection = get_connection(socket);
+  Server& server = servers_[connection.server];
+  server.refusal = connection.refusal;
   server.last_error = std::move(error);
   delay_retry(now, server);
   close_connection(now, socket);
@@ -222,7 +246,7 @@ TimePoint ServerDialer::dial_gateways(TimePoint now, GatewayAvailability availab
                                          std::ranges::find(connections_, server, &Connection::server)->is_accepted();
     if (count > 0 && !may_hide_active_gateway) continue;
     if (now >= servers_[server].retry_time && availability == GatewayAvailability::kDeferring &&
-        servers_[server].retry_delay == kMaxRetryDelay && random_.draw_uniform() > kDeferredRetryShare)
+        servers_[server].retry_delay >= kMaxRetryDelay && random_.draw_uniform() > kDeferredRetryShare)
       delay_retry(now, servers_[server]);
     if (now >= servers_[server].retry_time) {
       dial_server(now, server);
@@ -291,25 +315,40 @@ void ServerDialer::conclude_trial(TimePoint now) {
   // Two URLs may lead to one edge.
   if (current != nullptr && current->site_name == trial->site_name && current->server_index == trial->server_index)
     return close_connection(now, trial->socket);
-  if (current == nullptr || is_trial_better(*current, *trial)) {
+  if (current == nullptr || (trial->has_parent && (!current->has_parent || is_trial_better(*current, *trial)))) {
     trial->phase = Phase::kAccepted;
     // The viewers' trials are spread already, so the one for a standby may follow the handover.
     trial_time_ = now + kHandoverTime;
     return opener_.activate_socket(now, trial->socket);
   }
-  if (standby != nullptr && standby->handshake_time <= trial->handshake_time)
+  if (standby != nullptr &&
+      std::pair(!standby->has_parent, standby->handshake_time) <= std::pair(!trial->has_parent, trial->handshake_time))
     return close_connection(now, trial->socket);
   trial->phase = Phase::kStandby;
   trial->timeout_time = now + kStandbySilenceTimeout;
   if (standby != nullptr) close_connection(now, standby->socket);
 }
 
+TimePoint ServerDialer::leave_parentless_edge(TimePoint now, const Connection& current) {
+  Connection* standby = find_connection(Phase::kStandby);
+  if (current.has_parent || standby == nullptr || !standby->has_parent) return kNever;
+  const TimePoint move_time = std::max(current.parent_change_time, standby->parent_change_time) + kMinAdvantageDuration;
+  if (now < move_time) return move_time;
+  // If the standby refuses the view or stays silent, the current edge is the newest healthy one again.
+  standby->phase = Phase::kAccepted;
+  standby->answer_time = now;
+  standby->timeout_time = now + kSilenceTimeout;
+  opener_.activate_socket(now, standby->socket);
+  return kNever;
+}
+
 TimePoint ServerDialer::start_trial(TimePoint now, const Connection& current) {
-  const bool has_standby = find_connection(Phase::kStandby) != nullptr;
+  const Connection* standby = find_connection(Phase::kStandby);
+  const bool has_standby = standby != nullptr;
   const bool must_spread = trial_count_ == 0 && current.server == 0 && servers_[0].is_listed;
   const bool needs_other_edge = servers_.size() > 1 && trial_count_ < kMaxTrialCount &&
                                 (current.handshake_time >= kNearHandshakeTime || must_spread);
-  const bool needs_standby = edge_count_ > 1 && !has_standby;
+  const bool needs_standby = edge_count_ > 1 && (!has_standby || !standby->has_parent);
   if (connections_.size() > (has_standby ? 2 : 1) || !(needs_other_edge || needs_standby)) return kNever;
   if (trial_time_ == kNever) {
     // While every other edge is full or down, a whole audience must not repeat its handshakes every few seconds.
@@ -342,7 +381,16 @@ TimePoint ServerDialer::dial_edges(TimePoint now) {
                              now < other.timeout_time - kSilenceTimeout + kEdgeSilenceTimeout;
     if (!is_handover) close_connection(now, other.socket);
   }
-  return std::min(current.timeout_time - kSilenceTimeout + kEdgeSilenceTimeout, start_trial(now, current));
+  const TimePoint move_time = leave_parentless_edge(now, current);
+  return std::min({current.timeout_time - kSilenceTimeout + kEdgeSilenceTimeout, move_time, start_trial(now, current)});
+}
+
+std::optional<DialRefusal> ServerDialer::find_refusal() const {
+  std::optional<DialRefusal> result;
+  for (const Server& server : servers_) {
+    if (server.refusal && (!result || (server.refusal->is_full() && !result->is_full()))) result = server.refusal;
+  }
+  return result;
 }
 
 std::vector<DialedServer> ServerDialer::list_servers() const {

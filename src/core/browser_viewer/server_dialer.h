@@ -9,6 +9,12 @@
 // handshake. If that does not answer, it dials random other edges until one accepts. Only then does it close the old
 // one.
 //
+// An edge that has lost its parent keeps its viewers, since the other edges have often lost the same origin. The dialer
+// leaves it only for a standby that has a parent, and meanwhile searches for such a standby with trials.
+//
+// A server that refuses the viewer states when to retry, which is later for a larger crowd. Its refusal stands until
+// the next attempt there has ended.
+//
 //   kDialing ---------------------------------> kAccepted --> kLeaving
 //   kOnTrial --> kStandby --> kActivating --------^
 //       +----------- a clearly faster edge -------+
@@ -43,6 +49,16 @@ struct DialedServer {
   uint16_t server_index = 0;      // From that connection's hello.
 };
 
+struct DialRefusal {
+  SessionEndReason reason{};
+  SiteId site = SiteId::kNone;  // Of the server.
+
+  [[nodiscard]] bool is_full() const {
+    return reason == SessionEndReason::kSessionLimit || reason == SessionEndReason::kEgressFull ||
+           reason == SessionEndReason::kCpuFull;
+  }
+};
+
 enum class GatewayAvailability : uint8_t {
   kNone,
   kDeferring,  // A standby states that the active gateway has no CPU time for new sessions.
@@ -65,8 +81,9 @@ class ServerDialer {
   void record_message(TimePoint now, PeerId socket);
   void record_hello(TimePoint now, PeerId socket, const StreamHello& hello);
   void record_move_request(TimePoint now, PeerId socket, const StreamHello& hello);
-  // The server is full, or has ended the session. Call record_failure next.
-  void record_refusal(PeerId socket, const StreamHello& hello);
+  void record_parent_state(TimePoint now, PeerId socket, bool has_parent);
+  // The server is full, or has ended the session. `retry_delay` is 0 if it has stated none. Call record_failure next.
+  void record_refusal(PeerId socket, const StreamHello& hello, SessionEndReason reason, Duration retry_delay);
   void record_failure(TimePoint now, PeerId socket, std::string error);
   // Replaces every connection.
   void record_suspension(TimePoint now);
@@ -78,6 +95,8 @@ class ServerDialer {
 
   // One entry for each accepted connection, and one for each URL without any.
   [[nodiscard]] std::vector<DialedServer> list_servers() const;
+  // A standing refusal, preferably that of a full server.
+  [[nodiscard]] std::optional<DialRefusal> find_refusal() const;
   [[nodiscard]] bool has_edges() const { return has_edges_; }
   [[nodiscard]] bool is_stopped() const { return is_stopped_; }
 
@@ -87,7 +106,8 @@ class ServerDialer {
     std::string last_error = "no response";
     TimePoint retry_time = kDistantPast;
     Duration retry_delay{};
-    bool is_listed = false;  // A hello has named this URL for one server only, so it is no load balancer's.
+    std::optional<DialRefusal> refusal;  // Of the newest attempt that has ended.
+    bool is_listed = false;              // A hello has named this URL for one server only, so it is no load balancer's.
     bool was_dialed = false;
   };
   enum class Phase : uint8_t { kDialing, kOnTrial, kStandby, kReleased, kActivating, kAccepted, kLeaving };
@@ -101,6 +121,9 @@ class ServerDialer {
     TimePoint answer_time = kNever;  // Of its hello, or of the first message after its activation.
     Duration handshake_time{};
     TimePoint timeout_time;  // Of the silence since the newest message.
+    bool has_parent = true;
+    TimePoint parent_change_time = kDistantPast;
+    std::optional<DialRefusal> refusal;
 
     [[nodiscard]] bool is_accepted() const { return phase >= Phase::kAccepted; }
   };
@@ -117,6 +140,8 @@ class ServerDialer {
   TimePoint replace_edge(TimePoint now);
   // Moves to the trial that has had its hello, keeps it as the standby or closes it.
   void conclude_trial(TimePoint now);
+  // Moves to the standby once only that has had a parent for kMinAdvantageDuration. Returns the time of the next call.
+  TimePoint leave_parentless_edge(TimePoint now, const Connection& current);
   // Returns the time of the next trial.
   TimePoint start_trial(TimePoint now, const Connection& current);
   Connection* find_connection(Phase phase);

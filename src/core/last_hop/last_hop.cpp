@@ -337,6 +337,12 @@ void LastHop::drain_session(TimePoint /*now*/, PeerId session) {
   implementation_->context_.mark_session_due(drained);
 }
 
+void LastHop::set_parent_state(bool has_parent) {
+  LastHopContext& context = implementation_->context_;
+  if (std::exchange(context.has_parent, has_parent) == has_parent) return;
+  for (const auto& [id, session] : implementation_->sessions_) context.mark_session_due(*session);
+}
+
 bool LastHop::is_ended(PeerId session) const {
   return implementation_->get_session(session).phase == SessionPhase::kEnded;
 }
@@ -490,12 +496,11 @@ std::vector<SessionStatus> LastHop::list_sessions(size_t max_count) const {
   return statuses;
 }
 
-ByteVector encode_session_refusal(const LastHopConfig& config, SessionEndReason reason, std::string_view text) {
-  ByteVector content(1 + text.size(), static_cast<uint8_t>(reason));
-  std::ranges::copy(text, content.begin() + 1);
+ByteVector LastHop::encode_refusal(TimePoint now, SessionEndReason reason, std::string_view text) {
+  LastHopContext& context = implementation_->context_;
   ByteVector message;
-  append_hello(message, config);
-  append_record(message, RecordType::kEnd, content);
+  append_hello(message, context.config);
+  append_end(message, reason, context.retry_pacer.take_retry_delay(now), text);
   return message;
 }
 

@@ -130,10 +130,16 @@ class LastHop {
   [[nodiscard]] std::optional<SessionEndReason> find_refusal() const;
   // The host chooses `session`, which is unique within the process. If the result is present, no session was opened.
   [[nodiscard]] std::optional<SessionEndReason> open_session(TimePoint now, PeerId session, ViewerSessionConfig config);
+  // The only message to a stream connection that open_session has refused. A page cannot read the HTTP status of a
+  // failed WebSocket, so the host accepts the connection, writes this and closes it. The viewer then tries another of
+  // config.site_urls. It reports `text`, or format_end_reason(reason) if `text` is empty.
+  ByteVector encode_refusal(TimePoint now, SessionEndReason reason, std::string_view text = {});
   // Stops the session's frames at once. A stream session's last message states the reason, and then is_ended holds.
   void end_session(TimePoint now, PeerId session, SessionEndReason reason);
   // Asks the viewer of a stream session to move to another edge, and serves it until it has.
   void drain_session(TimePoint now, PeerId session);
+  // Tells the viewers of all stream sessions whether the edge has a parent.
+  void set_parent_state(bool has_parent);
   // Whether the host must close the connection, after writing what it has taken.
   [[nodiscard]] bool is_ended(PeerId session) const;
   // The host calls it for every opened session, when the connection has closed.
@@ -171,10 +177,5 @@ class LastHop {
   class Implementation;
   std::unique_ptr<Implementation> implementation_;
 };
-
-// The only message to a stream connection that open_session has refused. A page cannot read the HTTP status of a failed
-// WebSocket, so the host accepts the connection, writes this and closes it. The viewer then tries another of
-// config.site_urls. It reports `text`, or format_end_reason(reason) if `text` is empty.
-ByteVector encode_session_refusal(const LastHopConfig& config, SessionEndReason reason, std::string_view text = {});
 
 }  // namespace viewcast

@@ -7,6 +7,7 @@
 #include "core/base/lan_evidence.h"
 #include "core/last_hop/last_hop.h"
 #include "core/last_hop/link_budget.h"
+#include "core/last_hop/retry_pacer.h"
 #include "core/last_hop/source_table.h"
 #include "core/last_hop/viewer_clock_bound.h"
 #include "core/wire/page_track_kinds.h"
@@ -82,6 +83,7 @@ struct StreamLink {
   Duration mark_interval{};              // Of messages with frames, without pacing.
   TimePoint marker_time = kDistantPast;  // Of the newest paced message without frames or padding.
   bool is_move_due = false;
+  bool has_stated_parent = true;  // What the viewer knows of LastHopContext::has_parent.
 
   // A batch is due when the oldest of the tracks' newest captures has passed this one.
   TimePoint sent_frontier = kDistantPast;
@@ -187,6 +189,8 @@ struct LastHopContext {
   LastHopConfig config;
   SiteId site = SiteId::kNone;
   SourceTable sources;
+  RetryPacer retry_pacer;
+  bool has_parent = true;
   std::vector<ViewerSession*> due_sessions;
   LastHopReport report;
   LastHopStatistics statistics;  // Only its totals.

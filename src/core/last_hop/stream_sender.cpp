@@ -147,6 +147,13 @@ void append_hello(ByteVector& message, const LastHopConfig& config) {
   append_record(message, RecordType::kHello, encode_hello(config));
 }
 
+void append_end(ByteVector& message, SessionEndReason reason, Duration retry_delay, std::string_view text) {
+  append_record(message, RecordType::kRetryDelay, encode_message(StreamRetryDelay{retry_delay}));
+  append_record_start(message, RecordType::kEnd, 1 + text.size());
+  message.push_back(static_cast<uint8_t>(reason));
+  message.insert(message.end(), text.begin(), text.end());
+}
+
 TimePoint StreamSender::get_heartbeat_time(TimePoint now, const ViewerSession& session) const {
   const StreamLink& link = session.link;
   // Each answer is a sample of LanEvidence.
@@ -189,7 +196,8 @@ StreamSender::Schedule StreamSender::make_schedule(TimePoint now, ViewerSession&
       .max_queue_delay = std::clamp(std::min(frame_time_left, packet_time_left) / 3, kMinQueueDelay, kMaxQueueDelay)};
   schedule.may_send_packets = overdue_time < kMaxPacketOverdueTime && schedule.backlog < context_.sources.deadline;
   schedule.control_time = get_heartbeat_time(now, session);
-  if (session.due_states.any() || link.is_move_due) schedule.control_time = now;
+  if (session.due_states.any() || link.is_move_due || link.has_stated_parent != context_.has_parent)
+    schedule.control_time = now;
   if (schedule.may_send_packets) {
     const TimePoint packet_time =
         session.repairs.empty() ? survey.packet_arrival_time + context_.config.max_packet_hold_time : now;
@@ -255,7 +263,7 @@ std::optional<StreamMessage> StreamSender::take_message(TimePoint now, ViewerSes
   if (!std::exchange(link.has_sent_hello, true)) append_hello(head_, context_.config);
   const size_t header_offset = head_.size();
   head_.resize(header_offset + StreamHeader::kRecordSize);
-  add_control_records(session, schedule.may_send_packets);
+  add_control_records(now, session, schedule.may_send_packets);
   const bool has_control = is_control_due || head_.size() > header_offset + StreamHeader::kRecordSize;
 
   if (!schedule.is_paced) {
@@ -281,7 +289,7 @@ std::optional<StreamMessage> StreamSender::take_message(TimePoint now, ViewerSes
   return finish_message(now, session, header_offset, schedule.is_paced);
 }
 
-void StreamSender::add_control_records(ViewerSession& session, bool may_send_packets) {
+void StreamSender::add_control_records(TimePoint now, ViewerSession& session, bool may_send_packets) {
   for (size_t index = 0; session.due_states.any(); ++index) {
     if (!session.due_states[index]) continue;
     session.due_states.reset(index);
@@ -296,8 +304,10 @@ void StreamSender::add_control_records(ViewerSession& session, bool may_send_pac
   }
   if (std::exchange(session.link.is_move_due, false))
     append_record(head_, RecordType::kMove, encode_hello(context_.config));
+  if (std::exchange(session.link.has_stated_parent, context_.has_parent) != context_.has_parent)
+    append_record(head_, RecordType::kParentState, std::array{static_cast<uint8_t>(context_.has_parent)});
   if (session.phase == SessionPhase::kEnding) {
-    append_record(head_, RecordType::kEnd, std::array{static_cast<uint8_t>(session.end_reason)});
+    append_end(head_, session.end_reason, context_.retry_pacer.take_retry_delay(now));
     session.phase = SessionPhase::kEnded;
   }
   if (!may_send_packets) return;

@@ -49,7 +49,7 @@ class StreamSender {
   [[nodiscard]] Schedule make_schedule(TimePoint now, ViewerSession& session) const;
   [[nodiscard]] TimePoint get_heartbeat_time(TimePoint now, const ViewerSession& session) const;
 
-  void add_control_records(ViewerSession& session, bool may_send_packets);
+  void add_control_records(TimePoint now, ViewerSession& session, bool may_send_packets);
   void add_all_frames(TimePoint now, ViewerSession& session);
   // Adds at most max_size bytes. Returns whether frames remain.
   bool add_paced_frames(TimePoint now, ViewerSession& session, Duration backlog, size_t max_size);
@@ -76,5 +76,6 @@ class StreamSender {
 
 // Appends the kVersions and kHello records.
 void append_hello(ByteVector& message, const LastHopConfig& config);
+void append_end(ByteVector& message, SessionEndReason reason, Duration retry_delay, std::string_view text = {});
 
 }  // namespace viewcast

@@ -85,8 +85,7 @@ class ViewerCore::Implementation {
   bool is_access_denied_ = false;
   TimePoint deferral_end_time_ = kDistantPast;  // Covers the setup of the session that follows a deferral.
   bool is_handshake_deferred_ = false;
-  std::optional<RefusalDetail> server_refusal_;
-  TimePoint server_refusal_end_time_ = kDistantPast;
+  std::optional<ServerRefusal> server_refusal_;
   PeerId followed_gateway_ = PeerId::kNone;
   bool are_stream_states_stale_ = false;
   bool is_request_stale_ = false;
@@ -186,16 +185,13 @@ void ViewerCore::Implementation::expire_statuses() {
 void ViewerCore::Implementation::follow_active_gateway() {
   const GatewayState* active = selector_.get_active_gateway();
   if (active != nullptr && now_ - active->last_receive_time > kObservationLifetime) active = nullptr;
+  if (active != nullptr && server_refusal_ && !active->is_responsive(now_)) active = nullptr;
   const PeerId peer = active == nullptr ? PeerId::kNone : active->peer;
   // A starting gateway answers before it states a role.
   const bool is_site_down = std::ranges::none_of(selector_.get_gateways(), [this](const GatewayState& gateway) {
     return now_ - gateway.last_receive_time <= kObservationLifetime;
   });
   are_stream_states_stale_ |= std::exchange(is_site_down_, is_site_down) != is_site_down;
-  if (server_refusal_ && now_ >= server_refusal_end_time_) {
-    server_refusal_.reset();
-    are_stream_states_stale_ = true;
-  }
   const bool is_deferred =
       now_ < deferral_end_time_ ||
       std::ranges::any_of(
@@ -234,10 +230,10 @@ void ViewerCore::Implementation::apply_stream_states(const ViewStatus* status) {
           now_,
           {.stream = stream, .state = StreamState::kOffline, .detail = RefusalDetail::make_not_permitted(stream.site)});
     } else if (status == nullptr && server_refusal_) {
-      const bool has_cause = server_refusal_->cause != RefusalCause::kNone;
-      playout_.set_gateway_status(now_, {.stream = stream,
-                                         .state = has_cause ? StreamState::kNoBandwidth : StreamState::kJoining,
-                                         .detail = *server_refusal_});
+      playout_.set_gateway_status(
+          now_, {.stream = stream,
+                 .state = server_refusal_->is_full ? StreamState::kNoBandwidth : StreamState::kJoining,
+                 .detail = server_refusal_->detail});
     } else if (status == nullptr && is_handshake_deferred_) {
       playout_.set_gateway_status(now_, {.stream = stream,
                                          .state = StreamState::kNoBandwidth,
@@ -400,11 +396,8 @@ bool ViewerCore::is_handshake_deferred() const {
   return implementation_->is_handshake_deferred_;
 }
 
-void ViewerCore::record_server_refusal(const RefusalDetail& detail, TimePoint end_time) {
-  Implementation& self = *implementation_;
-  self.server_refusal_ = detail;
-  self.server_refusal_end_time_ = end_time;
-  self.are_stream_states_stale_ = true;
+void ViewerCore::set_server_refusal(const std::optional<ServerRefusal>& refusal) {
+  implementation_->are_stream_states_stale_ |= std::exchange(implementation_->server_refusal_, refusal) != refusal;
 }
 
 void ViewerCore::set_access_denied(bool is_denied) {

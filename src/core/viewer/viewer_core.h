@@ -44,6 +44,14 @@ struct ViewerConfig {
   std::string site_name;  // Of `site`. No gateway can supply it while that site is down.
 };
 
+// Why a server that is not down refuses the viewer.
+struct ServerRefusal {
+  bool is_full = false;  // Streams then have the reason kBandwidth.
+  RefusalDetail detail;  // It may have no cause.
+
+  bool operator==(const ServerRefusal&) const = default;
+};
+
 class ViewerCore {
  public:
   ViewerCore(const ViewerConfig& config, std::unique_ptr<Ranker> ranker, GatewayChannel& channel);
@@ -66,9 +74,8 @@ class ViewerCore {
   void set_handshake_deferred(bool is_deferred);
   // Also true while a standby states that for its active sibling. As of the last advance.
   [[nodiscard]] bool is_handshake_deferred() const;
-  // A server that refuses the viewer is not down. Until `end_time`, when the host will have dialed it again, `detail`
-  // replaces kSiteDown. It may have no cause.
-  void record_server_refusal(const RefusalDetail& detail, TimePoint end_time);
+  // While no responsive gateway is active, streams are refused with `refusal` instead of kSiteDown.
+  void set_server_refusal(const std::optional<ServerRefusal>& refusal);
   // Returns the time of the next call.
   TimePoint advance(TimePoint now);
 

@@ -27,16 +27,18 @@ enum class RecordType : uint8_t {
   // To the server.
   kAcknowledgment,  // StreamAcknowledgment. The first one has token 0, and directly follows kVersions.
   // To the viewer.
-  kHello,      // StreamHello. It directly follows kVersions.
-  kHeader,     // StreamHeader. It precedes the frames and packets of its message. By itself it is a heartbeat.
-  kClock,      // StreamClock.
-  kFrame,      // The size of a StreamFrame as one byte, the StreamFrame, and the frame.
-  kFirstPart,  // The first bytes of a kFrame record. The viewer discards an incomplete earlier one.
-  kNextPart,   // Further bytes of that record.
-  kPacket,     // The size of a StreamCapture as one byte, the StreamCapture, and a DataPacket.
-  kPadding,    // Measures the link.
-  kMove,       // A current StreamHello. The edge serves the viewer until it has moved to another one.
-  kEnd,        // A SessionEndReason byte, and optionally a UTF-8 text. The server then closes the connection.
+  kHello,        // StreamHello. It directly follows kVersions.
+  kHeader,       // StreamHeader. It precedes the frames and packets of its message. By itself it is a heartbeat.
+  kClock,        // StreamClock.
+  kFrame,        // The size of a StreamFrame as one byte, the StreamFrame, and the frame.
+  kFirstPart,    // The first bytes of a kFrame record. The viewer discards an incomplete earlier one.
+  kNextPart,     // Further bytes of that record.
+  kPacket,       // The size of a StreamCapture as one byte, the StreamCapture, and a DataPacket.
+  kPadding,      // Measures the link.
+  kMove,         // A current StreamHello. The edge serves the viewer until it has moved to another one.
+  kEnd,          // A SessionEndReason byte, and optionally a UTF-8 text. The server then closes the connection.
+  kRetryDelay,   // StreamRetryDelay. It precedes kEnd.
+  kParentState,  // One byte: 0 when the edge has lost its parent, and 1 when it has one again. Standbys get it too.
 };
 
 // Why a session is refused or ended.
@@ -63,6 +65,12 @@ struct StreamHello {
   static auto tie_fields(auto& self) {
     return std::tie(self.site_name, self.server_index, self.site_urls, self.is_edge);
   }
+};
+
+struct StreamRetryDelay {
+  Duration delay{};  // The mean time until the viewer may dial this server again.
+
+  static auto tie_fields(auto& self) { return std::tie(self.delay); }
 };
 
 // It has a fixed size, so that the server can write it last: both fields in little-endian order.

@@ -19,8 +19,8 @@ namespace {
 constexpr Duration kMaintenanceInterval = 100ms;
 // viewcast-edge.service waits longer than this before it kills the process.
 constexpr Duration kMaxDrainTime = 10s;
-// An edge normally finds another parent sooner. After this time, its browsers try other edges.
-constexpr Duration kMaxParentlessTime = 700ms;
+// An edge normally finds another parent sooner. After this time, it tells its browsers, and refuses newcomers.
+constexpr Duration kMaxParentlessTime = 200ms;
 
 // Each viewer and each standby needs a descriptor, and the usual soft limit is 1,024.
 void raise_open_file_limit(size_t max_viewer_count) {

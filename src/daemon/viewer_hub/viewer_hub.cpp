@@ -93,9 +93,8 @@ class ViewerHub::Session final : public WebSocketHandler {
 
 ViewerHub::ViewerHub(EventLoop& loop, LastHopConfig config, ReportHandler handle_report)
     : loop_(loop),
-      config_(std::move(config)),
       handle_report_(std::move(handle_report)),
-      last_hop_(config_),
+      last_hop_(std::move(config)),
       load_time_(read_process_clock()),
       status_time_(load_time_) {
   request_turn();
@@ -116,16 +115,15 @@ void ViewerHub::post_access_check() {
 void ViewerHub::post_drain(std::optional<SessionEndReason> reason) {
   post_task([this, reason](TimePoint now, LastHop& last_hop) {
     drain_reason_ = reason;
-    if (!reason) return;
+    last_hop.set_parent_state(reason != SessionEndReason::kUpstreamLost);
+    if (reason != SessionEndReason::kDraining) return;
     for (const auto& [id, session] : sessions_) last_hop.drain_session(now, id);
   });
 }
 
 void ViewerHub::post_site_urls(std::vector<std::string> site_urls) {
-  post_task([this, site_urls = std::move(site_urls)](TimePoint /*now*/, LastHop& last_hop) {
-    config_.site_urls = site_urls;
-    last_hop.set_site_urls(site_urls);
-  });
+  post_task(
+      [site_urls = std::move(site_urls)](TimePoint /*now*/, LastHop& last_hop) { last_hop.set_site_urls(site_urls); });
 }
 
 std::optional<SessionEndReason> ViewerHub::find_refusal() const {
@@ -154,8 +152,8 @@ std::unique_ptr<WebSocketHandler> ViewerHub::open_session(ViewerSessionConfig co
   return std::make_unique<Session>(*this, id, needs_pings, std::move(notify), std::move(find_end_reason));
 }
 
-std::unique_ptr<WebSocketHandler> ViewerHub::refuse_session(SessionEndReason reason, std::string_view text) const {
-  return std::make_unique<RefusedSession>(encode_session_refusal(config_, reason, text));
+std::unique_ptr<WebSocketHandler> ViewerHub::refuse_session(SessionEndReason reason, std::string_view text) {
+  return std::make_unique<RefusedSession>(last_hop_.encode_refusal(read_process_clock(), reason, text));
 }
 
 void ViewerHub::add_posting(Posting posting) {

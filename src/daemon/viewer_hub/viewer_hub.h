@@ -44,8 +44,8 @@ class ViewerHub {
   void post_task(Task task);
   // Ends each session whose AccessCheck fails. The hub also does this once in each kStatusInterval.
   void post_access_check();
-  // With a reason, asks every session to move to another edge, and refuses new ones for that reason. Without one,
-  // accepts sessions again.
+  // Refuses new sessions for `reason`, or accepts them again without one. kDraining asks every session to move to
+  // another edge. kUpstreamLost tells them that this edge has no parent.
   void post_drain(std::optional<SessionEndReason> reason);
   // Replaces LastHopConfig::site_urls.
   void post_site_urls(std::vector<std::string> site_urls);
@@ -60,9 +60,8 @@ class ViewerHub {
   // If the hub is full or drains, the handler sends the reason and closes. `find_end_reason` may be empty.
   std::unique_ptr<WebSocketHandler> open_session(ViewerSessionConfig config, WebSocketNotifier notify,
                                                  AccessCheck find_end_reason);
-  // The handler sends `reason` and `text`, as in encode_session_refusal, and closes.
-  [[nodiscard]] std::unique_ptr<WebSocketHandler> refuse_session(SessionEndReason reason,
-                                                                 std::string_view text = {}) const;
+  // The handler sends `reason` and `text`, as in LastHop::encode_refusal, and closes.
+  [[nodiscard]] std::unique_ptr<WebSocketHandler> refuse_session(SessionEndReason reason, std::string_view text = {});
 
  private:
   class Session;
@@ -79,7 +78,6 @@ class ViewerHub {
   void set_timer(TimePoint now, TimePoint time);
 
   EventLoop& loop_;
-  LastHopConfig config_;
   ReportHandler handle_report_;
   LastHop last_hop_;
   std::unordered_map<PeerId, Session*> sessions_;

@@ -104,7 +104,7 @@ class MockSpace final : SocketOpener {
       if (state == ServerState::kDraining && !std::exchange(sockets_.at(id).has_sent_move, true))
         dialer.record_move_request(now, id, hello);
     } else if (state != ServerState::kUp) {
-      dialer.record_refusal(id, hello);
+      dialer.record_refusal(id, hello, SessionEndReason::kSessionLimit, {});
       dialer.record_failure(now, id, "full");
     } else if (!has_edges_ && std::ranges::count(list_connected(), socket.server) > 0) {
       dialer.record_failure(now, id, "duplicate");

@@ -219,8 +219,9 @@ void Show::run_for(Duration duration) {
     for (const auto& viewer : viewers) viewer->advance(time_, last_hop);
     last_hop.advance(get_time());
     for (const PeerId session : last_hop.take_ready_sessions()) {
-      ShowViewer& viewer = **std::ranges::find(viewers, session, &ShowViewer::id);
-      while (const auto message = last_hop.take_message(get_time(), session)) viewer.send_message(time_, *message);
+      const auto viewer = std::ranges::find(viewers, session, &ShowViewer::id);
+      if (viewer == viewers.end()) continue;  // The test serves a session that it has opened itself.
+      while (const auto message = last_hop.take_message(get_time(), session)) (*viewer)->send_message(time_, *message);
     }
     const std::optional<LastHopReport> report = last_hop.take_report();
     if (!report) continue;

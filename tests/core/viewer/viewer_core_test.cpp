@@ -242,7 +242,7 @@ TEST_F(ViewerCoreTest, AStandbyStatesThatItsSiblingDefersTheHandshake) {
 
 TEST_F(ViewerCoreTest, TheActiveGatewaysRefusalStandsWhileAStandbyAnswers) {
   core_.remove_gateway(now_, kFirst);
-  core_.record_server_refusal(RefusalDetail::make_cpu_full(make_site_id("nyc")), now_ + 3s);
+  core_.set_server_refusal(ServerRefusal{true, RefusalDetail::make_cpu_full(make_site_id("nyc"))});
   set_ranking({"nyc/1"});
   EXPECT_THAT(run_for(2900ms), AllOf(Contains("status nyc/1 bandwidth"), Not(Contains("status nyc/1 unreachable"))));
 }
@@ -250,11 +250,12 @@ TEST_F(ViewerCoreTest, TheActiveGatewaysRefusalStandsWhileAStandbyAnswers) {
 TEST_F(ViewerCoreTest, AServerThatRefusesTheViewerIsNotDownUntilItsRefusalExpires) {
   silence_times_ = {{kFirst, now_}, {kSecond, now_}};
   run_for(1100ms);
-  core_.record_server_refusal(RefusalDetail::make_cpu_full(make_site_id("nyc")), now_ + 3s);
+  core_.set_server_refusal(ServerRefusal{true, RefusalDetail::make_cpu_full(make_site_id("nyc"))});
   set_ranking({"nyc/1"});
   const auto events = run_for(2900ms);
   EXPECT_THAT(events, testing::Contains("status nyc/1 bandwidth"));
   EXPECT_THAT(events, testing::Not(testing::Contains("status nyc/1 unreachable")));
+  core_.set_server_refusal(std::nullopt);
   EXPECT_THAT(run_for(2s), testing::Contains("status nyc/1 unreachable"));
 }
 
