@@ -5,6 +5,7 @@
 #include <set>
 
 #include "daemon/edge_host/edge_web_service.h"
+#include "daemon/viewer_hub/report_queue.h"
 #include "platform/files/file_descriptor.h"
 #include "platform/files/signal_block.h"
 #include "platform/log/log.h"
@@ -59,7 +60,9 @@ class HostedEdge final : public Endpoint {
     for (const std::string& feature : host.get_missing_features()) write_log(start_time_, feature);
     if (!settings.web) return;
     raise_open_file_limit(settings.file.capacity.max_viewer_count);
-    web_service_.emplace(settings, [this](LastHopReport report) { post_report(std::move(report)); });
+    web_service_.emplace(settings, [this](LastHopReport report) {
+      if (reports_.add_report(std::move(report))) host_.request_advance();
+    });
     write_log(start_time_,
               fmt::format("serves {} with {} threads, to {}", web_service_->get_url(), web_service_->get_thread_count(),
                           settings.ticket_rules.is_public ? "everyone" : "spectators with a ticket"));
@@ -71,7 +74,7 @@ class HostedEdge final : public Endpoint {
 
   TimePoint advance(TimePoint now) override {
     if (now >= maintenance_time_ + kMaintenanceInterval) run_maintenance(now);
-    if (const std::optional<LastHopReport> report = take_report()) edge_.receive_report(now, *report);
+    if (const std::optional<LastHopReport> report = reports_.take_report()) edge_.receive_report(now, *report);
     const TimePoint next_time = edge_.advance(now);
     if (web_service_) web_service_->post_inputs(edge_.take_inputs());
     return std::min(next_time, maintenance_time_ + kMaintenanceInterval);
@@ -93,27 +96,6 @@ class HostedEdge final : public Endpoint {
  private:
   void write_log(TimePoint now, std::string_view line) const {
     write_log_line("[{:8.3f}] {}", to_seconds(now - start_time_), line);
-  }
-
-  // Called on the browsers' threads. A report is a change of demand, so none may be lost. Waiting ones are merged.
-  void post_report(LastHopReport report) {
-    constexpr size_t kMaxRequestCount = 4096;  // Viewers repeat a request that gets no answer.
-    const auto append_requests = [](auto& requests, const auto& new_requests) {
-      if (requests.size() < kMaxRequestCount) requests.insert(requests.end(), new_requests.begin(), new_requests.end());
-    };
-    const std::scoped_lock lock(report_mutex_);
-    if (!pending_report_) {
-      pending_report_ = std::move(report);
-      return host_.request_advance();
-    }
-    pending_report_->demand_change.add_demand(report.demand_change);
-    append_requests(pending_report_->keyframe_requests, report.keyframe_requests);
-    append_requests(pending_report_->repair_requests, report.repair_requests);
-  }
-
-  std::optional<LastHopReport> take_report() {
-    const std::scoped_lock lock(report_mutex_);
-    return std::exchange(pending_report_, {});
   }
 
   void run_maintenance(TimePoint now) {
@@ -208,8 +190,7 @@ class HostedEdge final : public Endpoint {
   std::string logged_parent_line_;
   std::optional<SessionEndReason> logged_refusal_;
   std::set<std::string> logged_address_problems_;
-  std::mutex report_mutex_;
-  std::optional<LastHopReport> pending_report_;
+  ReportQueue reports_;
   std::optional<EdgeWebService> web_service_;  // Last, because its threads use the other members.
 };
 

@@ -1,5 +1,6 @@
 #include "daemon/gateway_web/gateway_browsers.h"
 
+#include "daemon/viewer_hub/report_queue.h"
 #include "platform/log/log.h"
 #include "platform/runtime/process_clock.h"
 
@@ -15,9 +16,10 @@ GatewayBrowsers::GatewayBrowsers(EventLoop& loop, const GatewayThread& thread, c
             .max_session_count = kMaxSessionCount,
             .max_own_bid_count = kMaxOwnBidCount,
             .seed = generate_seed()},
-           [thread](LastHopReport report) {
-             thread.host.post_task([&gateway = thread.gateway, report = std::move(report)](TimePoint now) {
-               gateway.get_browser_service().receive_report(now, report);
+           [thread, reports = std::make_shared<ReportQueue>()](LastHopReport report) {
+             if (!reports->add_report(std::move(report))) return;
+             thread.host.post_required_task([&gateway = thread.gateway, reports](TimePoint now) {
+               gateway.get_browser_service().receive_report(now, reports->take_report().value());
              });
            }) {
   thread_.gateway.attach_last_hop(*this);

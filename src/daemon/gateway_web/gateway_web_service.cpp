@@ -22,16 +22,23 @@ bool is_document_path(const std::string& path) {
 // content security policy allow it no other request.
 class DocumentSocket final : public WebSocketHandler {
  public:
-  DocumentSocket(const std::string& document, std::shared_ptr<int> counter)
-      : message_(std::in_place, document.begin(), document.end()), counter_(std::move(counter)) {}
+  DocumentSocket(StatusThread::ResponsePoll poll_response, std::shared_ptr<int> counter)
+      : poll_response_(std::move(poll_response)), counter_(std::move(counter)) {}
 
   void receive_message(ByteSpan /*message*/) override {}
-  std::optional<ByteVector> take_message() override { return std::exchange(message_, {}); }
-  [[nodiscard]] bool is_closed() const override { return false; }
+  std::optional<ByteVector> take_message() override {
+    const std::optional<HttpResponse> response = poll_response_ ? poll_response_() : std::nullopt;
+    if (!response) return std::nullopt;
+    poll_response_ = nullptr;
+    has_failed_ = response->status_code != 200;
+    return has_failed_ ? std::nullopt : std::optional(ByteVector(response->body.begin(), response->body.end()));
+  }
+  [[nodiscard]] bool is_closed() const override { return has_failed_; }
 
  private:
-  std::optional<ByteVector> message_;
+  StatusThread::ResponsePoll poll_response_;  // Empty once it has given the response.
   std::shared_ptr<int> counter_;
+  bool has_failed_ = false;
 };
 
 }  // namespace
@@ -107,7 +114,7 @@ HttpResponse GatewayWebService::handle_request(const HttpRequest& request) {
   if (request.is_put) return make_text_response(400, "only the paths under /api/air accept PUT");
   if (const auto asset = assets_.find(path); asset != assets_.end()) return asset->second;
   if (path == "/healthz" || path == "/metrics" || is_document_path(path)) {
-    return handle_status_request(path);
+    return {.poll_deferred_response = status_thread_.request_status(path)};
   }
   if (path == kViewerSocketPath || path == kPublisherSocketPath) {
     const auto admission = path == kViewerSocketPath ? admit_browser(request) : admit_publisher(request);
@@ -141,8 +148,8 @@ HttpResponse GatewayWebService::handle_status_request(const std::string& path) {
 std::unique_ptr<WebSocketHandler> GatewayWebService::open_websocket(const HttpRequest& request,
                                                                     WebSocketNotifier notify) {
   if (is_document_path(request.path) && document_socket_counter_.use_count() <= kMaxDocumentSocketCount) {
-    const HttpResponse response = handle_status_request(request.path);
-    if (response.status_code == 200) return std::make_unique<DocumentSocket>(response.body, document_socket_counter_);
+    return std::make_unique<DocumentSocket>(status_thread_.request_status(request.path, std::move(notify)),
+                                            document_socket_counter_);
   }
   if (request.path.starts_with("/api/air/off") && air_off_socket_counter_.use_count() <= kMaxAirOffSocketCount) {
     HttpRequest command = request;

@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "daemon/gateway_web/gateway_browsers.h"
+#include "daemon/gateway_web/status_thread.h"
 #include "daemon/gateway_web/web_settings.h"
 #include "daemon/monitoring/monitor_thread.h"
 #include "platform/http/http_server.h"
@@ -32,6 +33,7 @@ class GatewayWebService final : HttpApplication {
   [[nodiscard]] bool is_public_path(const std::string& path) const override { return assets_.contains(path); }
   HttpResponse handle_request(const HttpRequest& request) override;
   std::unique_ptr<WebSocketHandler> open_websocket(const HttpRequest& request, WebSocketNotifier notify) override;
+  // Runs on status_thread_.
   HttpResponse handle_status_request(const std::string& path);
   // The credential with which the browser views, or the response that refuses it.
   [[nodiscard]] std::variant<Credential, HttpResponse> admit_browser(const HttpRequest& request) const;
@@ -51,6 +53,7 @@ class GatewayWebService final : HttpApplication {
   std::optional<Credential> viewer_credential_;
   EventLoop loop_;
   GatewayBrowsers browsers_;
+  StatusThread status_thread_{[this](const std::string& path) { return handle_status_request(path); }};
   HttpServer server_;  // Last, because its thread uses the other members.
 };
 

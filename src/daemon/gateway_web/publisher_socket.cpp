@@ -31,7 +31,8 @@ PublisherSocket::PublisherSocket(const GatewayThread& thread, WebSocketNotifier 
       session_id_(generate_seed()) {}
 
 PublisherSocket::~PublisherSocket() {
-  thread_.host.post_task([&gateway = thread_.gateway, session_id = session_id_](TimePoint now) {
+  if (!has_posted_request_) return;
+  thread_.host.post_required_task([&gateway = thread_.gateway, session_id = session_id_](TimePoint now) {
     gateway.get_data_tracks().close_page_session(now, session_id);
   });
 }
@@ -52,6 +53,7 @@ void PublisherSocket::receive_message(ByteSpan message) {
               notify();
             });
       });
+  has_posted_request_ |= !has_failed_;
 }
 
 std::optional<ByteVector> PublisherSocket::take_message() {

@@ -37,6 +37,7 @@ class PublisherSocket final : public WebSocketHandler {
   uint64_t session_id_;
   std::shared_ptr<Outbox> outbox_ = std::make_shared<Outbox>();
   size_t pending_request_count_ = 0;
+  bool has_posted_request_ = false;  // Otherwise the gateway does not know the session.
   bool has_failed_ = false;
 };
 

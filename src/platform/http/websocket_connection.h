@@ -107,7 +107,7 @@ class WebSocketConnection : public std::enable_shared_from_this<WebSocketConnect
         write_frame(kPingOpcode, {&part, 1});
       } else if (const std::span<const ByteSpan> parts = handler_->take_message_parts(); !parts.empty()) {
         write_frame(kBinaryOpcode, parts);
-      } else {
+      } else if (!handler_->is_closed()) {
         return;
       }
     }

@@ -99,10 +99,10 @@ class UdpHost::Implementation {
     tasks.swap(tasks_);
   }
 
-  bool post_task(Task task) {
+  bool post_task(Task task, size_t max_task_count) {
     {
       const std::scoped_lock lock(task_mutex_);
-      if (is_task_queue_closed_ || tasks_.size() >= kMaxPendingTaskCount) return false;
+      if (is_task_queue_closed_ || tasks_.size() >= max_task_count) return false;
       tasks_.push_back(std::move(task));
     }
     wake_loop();
@@ -271,7 +271,11 @@ void UdpHost::close_task_queue() {
 }
 
 bool UdpHost::post_task(Task task) {
-  return implementation_->post_task(std::move(task));
+  return implementation_->post_task(std::move(task), kMaxPendingTaskCount);
+}
+
+void UdpHost::post_required_task(Task task) {
+  implementation_->post_task(std::move(task), SIZE_MAX);
 }
 
 void UdpHost::request_advance() {

@@ -66,6 +66,8 @@ class UdpHost final : public DatagramSink {
   // Thread-safe. Runs `task` on the loop's thread, in order of posting, before the next advance. Returns false, and
   // drops the task, if kMaxPendingTaskCount tasks are waiting or the queue is closed.
   bool post_task(Task task);
+  // The same for a task that must not be lost. It ignores kMaxPendingTaskCount, so the caller must bound their number.
+  void post_required_task(Task task);
   // Thread-safe. Drops the waiting tasks and all later ones, so that no thread waits for a loop that has ended.
   void close_task_queue();
   // Thread-safe. Makes the loop call advance soon.

@@ -73,7 +73,36 @@ class ServedBrowser final : Endpoint, HttpApplication, BrowserSockets {
     return results;
   }
 
-  // Both are for the listener's thread.
+  // Blocks the gateway's thread with a full task queue, until the result is set.
+  std::promise<void> stall_gateway() {
+    const auto is_stalled = std::make_shared<std::promise<void>>();
+    std::promise<void> may_resume;
+    host_.post_task([is_stalled, resumption = may_resume.get_future().share()](TimePoint /*now*/) {
+      is_stalled->set_value();
+      resumption.wait();
+    });
+    is_stalled->get_future().wait();
+    while (host_.post_task([](TimePoint /*now*/) {})) {
+    }
+    return may_resume;
+  }
+
+  void request_missing_camera() {
+    run_on_loop(
+        [this] { EXPECT_FALSE(get_core()->set_ranking(read_process_clock(), std::vector<std::string>{"nyc/0"})); });
+  }
+
+  // These are for the listener's thread.
+  bool is_served() {
+    const ViewerCore* core = get_core();
+    return core != nullptr && core->get_active_gateway() == kSocket && core->get_layout().sites.size() == 1;
+  }
+  // Whether the next event has a cause that only the gateway knows.
+  bool poll_missing_camera() {
+    const std::optional<ViewerEvent> event = get_core()->poll_event(read_process_clock());
+    return event &&
+           (event->detail.cause == RefusalCause::kCameraOffline || event->detail.cause == RefusalCause::kOffAir);
+  }
   ViewerCore* get_core() { return viewer_.get_core(); }
   [[nodiscard]] const std::optional<std::string>& get_error() const { return error_; }
 
@@ -123,17 +152,21 @@ class ServedBrowser final : Endpoint, HttpApplication, BrowserSockets {
 TEST(GatewayBrowsers, ABrowserGetsTheGatewaysRoleLayoutAndStatusOfItsView) {
   ServedBrowser browser;
   browser.open_session({});
-  ASSERT_TRUE(browser.wait_until([&] {
-    const ViewerCore* core = browser.get_core();
-    return core != nullptr && core->get_active_gateway() == kSocket && core->get_layout().sites.size() == 1;
-  }));
-  browser.run_on_loop(
-      [&] { EXPECT_FALSE(browser.get_core()->set_ranking(read_process_clock(), std::vector<std::string>{"nyc/0"})); });
-  EXPECT_TRUE(browser.wait_until([&] {
-    const std::optional<ViewerEvent> event = browser.get_core()->poll_event(read_process_clock());
-    return event &&
-           (event->detail.cause == RefusalCause::kCameraOffline || event->detail.cause == RefusalCause::kOffAir);
-  }));
+  ASSERT_TRUE(browser.wait_until([&] { return browser.is_served(); }));
+  browser.request_missing_camera();
+  EXPECT_TRUE(browser.wait_until([&] { return browser.poll_missing_camera(); }));
+}
+
+TEST(GatewayBrowsers, AViewReachesAGatewayWhoseTaskQueueWasFull) {
+  ServedBrowser browser;
+  browser.open_session({});
+  ASSERT_TRUE(browser.wait_until([&] { return browser.is_served(); }));
+  std::promise<void> may_resume = browser.stall_gateway();
+  browser.request_missing_camera();
+  // The hub's turn, which reports the view, is posted before these.
+  for (int index = 0; index < 10; ++index) browser.wait_until([] { return true; });
+  may_resume.set_value();
+  EXPECT_TRUE(browser.wait_until([&] { return browser.poll_missing_camera(); }));
 }
 
 TEST(GatewayBrowsers, TheRevocationCheckIsExactWhileTheGatewaysThreadStalls) {
