@@ -315,17 +315,21 @@ void describe("a public show", () => {
     await page.close();
   });
 
-  void test("a full edge fails its health check, and redirects a newcomer once", async () => {
+  void test("a full edge fails its health check, and redirects a newcomer once, to a live edge", async () => {
     const path = `${directory}/bundles/edges/edge1-edge-0/edge.toml`;
     writeFileSync(path, readFileSync(path, "utf8").replace(/max_viewers = \d+/, "max_viewers = 1"));
     await startEdge(1);
     edges[0]?.kill("SIGKILL");
     const page = await openLink((createTicket()[1] ?? "").replace(urls[0] ?? "", urls[1] ?? ""));
     await waitUntil("the edge is full", async () => /limit/.test(await (await fetch(`${urls[1]}/healthz`)).text()));
-    const response = await fetch(`${urls[1]}/`, { redirect: "manual" });
+    const loadPage = () => fetch(`${urls[1]}/`, { redirect: "manual" });
+    await waitUntil("the edge serves the page itself", async () => (await loadPage()).status === 200);
+    await waitForPicture(page, 1);
+    await startEdge(0);
+    let response = await loadPage();
+    await waitUntil("the edge redirects", async () => (response = await loadPage()).status !== 200);
     assert.deepEqual([response.status, response.headers.get("location")], [307, `${urls[0]}/?redirected`]);
     assert.equal((await fetch(`${urls[1]}/?redirected`, { redirect: "manual" })).status, 200);
-    await waitForPicture(page, 1);
     await page.close();
   });
 });

@@ -11,6 +11,7 @@
 #include "core/edge/native_viewers.h"
 #include "core/edge/upstream_demand.h"
 #include "core/edge/upstream_mirror.h"
+#include "core/last_hop/admission_controller.h"
 #include "core/wire/client_messages.h"
 #include "core/wire/codec.h"
 
@@ -28,6 +29,10 @@ constexpr Duration kKeyframeRequestInterval = 200ms;
 constexpr Duration kLoadInterval = 1s;
 // A frame from further in the future would outlive the deadline in the caches.
 constexpr Duration kMaxCaptureLead = 500ms;
+// The share of the uplink for viewers' frame bytes. The rest is for headers, pages and retransmissions.
+constexpr double kFrameShareOfUplink = 0.9;
+// Several heartbeats between edges.
+constexpr Duration kMaxLiveEdgeSilence = 500ms;
 
 TransportConfig make_transport_config(const EdgeConfig& config, uint64_t seed) {
   return {.uplink_capacity = config.uplink_capacity,
@@ -53,7 +58,7 @@ class Edge::Implementation final : TransportListener, FeedSource {
                 [this](TimePoint now, LastHopInput input) { publish_input(now, std::move(input)); }),
         feed_(transport_, identity_, *this),
         data_(transport_, feed_, clock_id_),
-        viewers_(transport_, identity_, random_.draw_bits()) {
+        viewers_(transport_, identity_, admission_, random_.draw_bits()) {
     VIEWCAST_ASSERT(identity_.role == Role::kEdge);
     VIEWCAST_ASSERT(config_.deadline > 0us && config_.deadline <= kMaxAudienceDeadline);
   }
@@ -100,10 +105,8 @@ class Edge::Implementation final : TransportListener, FeedSource {
     return mirror_.get_site_names();
   }
   [[nodiscard]] bool may_send(PeerId /*child*/, const FrameInfo& info) const override { return !info.is_private; }
-  [[nodiscard]] FeedUplink measure_uplink() const override {
-    const BitRate capacity = transport_.get_uplink_capacity();
-    return {.capacity = capacity, .idle_rate = capacity, .reserved_rate = capacity};
-  }
+  [[nodiscard]] FeedUplink measure_uplink() const override;
+  void update_viewer_budget(TimePoint now);
 
   EdgeConfig config_;
   SecurityProvider& security_;
@@ -117,6 +120,7 @@ class Edge::Implementation final : TransportListener, FeedSource {
   UpstreamDemand demand_;
   EdgeFeed feed_;
   DataRelay data_;
+  std::shared_ptr<AdmissionController> admission_ = std::make_shared<AdmissionController>();
   NativeViewers viewers_;
 
   enum class Phase : uint8_t { kCreated, kRunning, kDraining, kStopped } phase_ = Phase::kCreated;
@@ -163,6 +167,7 @@ void Edge::Implementation::update_upstream(TimePoint now) {
   selection_time_ = now + kSelectionInterval;
   are_requests_stale_ |= parents_.select_parent(now, late_frames_.has_late_frames(now));
   if (find_parent() != nullptr) parent_time_ = now;
+  update_viewer_budget(now);
   data_.remove_expired_packets(now);
   mirror_.update_states(now, demand_.get_streams());
   if (!feed_.update_children(now, make_feed_state(now))) return;
@@ -172,6 +177,28 @@ void Edge::Implementation::update_upstream(TimePoint now) {
     if (!feed_.is_fed(peer)) continue;
     for (const auto& [topic, value] : child_states_) transport_.set_state(now, peer, topic, value);
   }
+}
+
+// The uplink serves the children's layer 0, the viewers' layer 0, the children's upper layers and the viewers' upper
+// layers, in this order.
+FeedUplink Edge::Implementation::measure_uplink() const {
+  const BitRate capacity = transport_.get_uplink_capacity();
+  if (!config_.do_viewers_use_uplink) return {.capacity = capacity, .idle_rate = capacity, .reserved_rate = capacity};
+  const BitRate viewer_rate = admission_->get_base_egress_rate() / (kFrameShareOfUplink * kMaxAdmittedEgressShare);
+  return {.capacity = capacity,
+          .idle_rate = std::min(capacity, config_.uplink_capacity - viewer_rate),
+          .reserved_rate = capacity};
+}
+
+void Edge::Implementation::update_viewer_budget(TimePoint now) {
+  if (!config_.do_viewers_use_uplink) return;
+  const auto get_spare_rate = [&](BitRate child_rate) {
+    return std::max(config_.uplink_capacity - child_rate, BitRate()) * kFrameShareOfUplink;
+  };
+  viewers_.set_budget(
+      now, {.egress_rate = get_spare_rate(feed_.get_total_rate()),
+            .base_egress_rate = get_spare_rate(feed_.get_base_rate()),
+            .egress_refusal = RefusalDetail::make_uplink_full(identity_.get_site_id(), config_.uplink_capacity)});
 }
 
 FeedState Edge::Implementation::make_feed_state(TimePoint now) const {
@@ -283,7 +310,10 @@ void Edge::Implementation::on_peer_connected(TimePoint now, PeerId peer, const I
   }
   peers_[peer] = identity.role;
   send_revocations(now, peer);
-  if (identity.role == Role::kViewer) return viewers_.add_viewer(now, peer, identity);
+  if (identity.role == Role::kViewer) {
+    if (config_.do_viewers_use_uplink) transport_.set_uplink_charging(peer, true);
+    return viewers_.add_viewer(now, peer, identity);
+  }
   transport_.set_heartbeat_interval(peer, kEdgeHeartbeatInterval);
   parents_.add_peer(now, peer, identity);
   are_requests_stale_ = true;
@@ -414,6 +444,10 @@ std::vector<LastHopInput> Edge::take_inputs() {
   return std::exchange(implementation_->inputs_, {});
 }
 
+std::shared_ptr<AdmissionController> Edge::get_admission() const {
+  return implementation_->admission_;
+}
+
 void Edge::receive_report(TimePoint now, const LastHopReport& report) {
   implementation_->receive_report(now, report);
 }
@@ -493,6 +527,11 @@ EdgeStatus Edge::get_status(TimePoint now) const {
       ++status.requested_track_count;
       if (is_refusal(layer == 0 ? stream.state : stream.layers[layer].state)) ++status.refused_track_count;
     }
+  }
+  for (const auto& [peer, entry] : self.parents_.get_peers()) {
+    if (entry.identity.role == Role::kEdge && !entry.offer.is_draining &&
+        now < self.transport_.get_last_receive_time(peer) + kMaxLiveEdgeSilence)
+      status.live_edges.push_back({.site = entry.identity.get_site_id(), .index = entry.identity.index});
   }
   status.native_viewers = self.viewers_.get_statistics(now);
   return status;

@@ -33,6 +33,8 @@ class Edge final : public Endpoint {
 
   // Everything since the previous call, in order. Empty unless EdgeConfig::has_host_last_hops.
   std::vector<LastHopInput> take_inputs();
+  // For the configs of the host's LastHops. The edge sets its budget.
+  [[nodiscard]] std::shared_ptr<AdmissionController> get_admission() const;
   // Call advance after it.
   void receive_report(TimePoint now, const LastHopReport& report);
 

@@ -30,6 +30,8 @@ struct EdgeConfig {
   // Initial estimates, for the paths to other sites.
   BitRate uplink_capacity = BitRate::from_mbps(1000);
   BitRate downlink_capacity = BitRate::from_mbps(1000);
+  // Whether viewers are reached through the uplink, so that they and the child edges share uplink_capacity.
+  bool do_viewers_use_uplink = true;
   bool has_host_last_hops = true;        // False for a host that never calls Edge::take_inputs.
   size_t receive_buffer_size = 212'992;  // What the socket was granted.
 };

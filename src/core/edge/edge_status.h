@@ -3,6 +3,7 @@
 #include <string>
 
 #include "core/last_hop/last_hop.h"
+#include "core/wire/edge_messages.h"
 
 namespace viewcast {
 
@@ -28,6 +29,7 @@ struct EdgeStatus {
   uint64_t received_size = 0;
   uint64_t rejected_input_count = 0;  // Unauthorized peers, messages and frames, and malformed messages.
   LastHopStatistics native_viewers;
+  std::vector<EdgeId> live_edges;  // The other edges that have just sent a packet, and do not drain.
 };
 
 }  // namespace viewcast

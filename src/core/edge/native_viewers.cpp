@@ -7,6 +7,7 @@
 #include "core/wire/client_messages.h"
 #include "core/wire/codec.h"
 #include "core/wire/edge_messages.h"
+#include "core/wire/view_request.h"
 
 namespace viewcast {
 namespace {
@@ -15,11 +16,23 @@ constexpr Duration kPollInterval = 100ms;
 // A silent viewer gets no frames and has no demand. It may have moved while it could not reach this edge.
 constexpr Duration kPauseTimeout = 3s;
 
+RefusalDetail describe_full_server(SessionEndReason reason, SiteId site) {
+  if (reason == SessionEndReason::kEgressFull) return RefusalDetail::make_uplink_full(site, BitRate());
+  return reason == SessionEndReason::kCpuFull ? RefusalDetail::make_cpu_full(site) : RefusalDetail();
+}
+
 }  // namespace
 
-NativeViewers::NativeViewers(Transport& transport, const Identity& identity, uint64_t seed)
+NativeViewers::NativeViewers(Transport& transport, const Identity& identity,
+                             std::shared_ptr<AdmissionController> admission, uint64_t seed)
     : transport_(transport),
-      last_hop_({.site_name = identity.site_name, .server_index = identity.index, .is_edge = true, .seed = seed}) {}
+      site_name_(identity.site_name),
+      last_hop_({.site_name = identity.site_name,
+                 .server_index = identity.index,
+                 .is_edge = true,
+                 .seed = seed,
+                 .admission = std::move(admission),
+                 .session_kind = SessionKind::kDatagram}) {}
 
 void NativeViewers::add_viewer(TimePoint now, PeerId peer, const Identity& identity) {
   Viewer& viewer = viewers_[peer] = {.identity = identity};
@@ -59,10 +72,23 @@ bool NativeViewers::receive_message(TimePoint now, PeerId peer, Topic topic, Byt
   if (viewer.service != Viewer::Service::kStandby) {
     last_hop_.receive_control(now, peer, topic, message);
   } else if (topic == Topic::kViewRequest) {
-    const auto request = decode_message<ViewRequest>(message);
-    if (!request) return false;
-    transport_.set_state(now, peer, Topic::kViewStatus, encode_message(ViewStatus{.view_id = request->view_id}));
+    return send_view_status(now, peer, viewer);
   }
+  return true;
+}
+
+bool NativeViewers::send_view_status(TimePoint now, PeerId peer, const Viewer& viewer) {
+  const auto entry = viewer.requests.find(Topic::kViewRequest);
+  const auto request = entry == viewer.requests.end() ? std::nullopt : decode_message<ViewRequest>(entry->second);
+  if (!request) return false;
+  ViewStatus status{.view_id = request->view_id};
+  if (viewer.refusal && is_valid_request(*request)) {
+    const RefusalDetail detail = describe_full_server(*viewer.refusal, make_site_id(site_name_));
+    status.site_names = {site_name_};
+    for (const StreamId stream : request->ranking)
+      status.streams.push_back({.stream = stream, .state = StreamState::kNoBandwidth, .detail = detail});
+  }
+  transport_.set_state(now, peer, Topic::kViewStatus, encode_message(status));
   return true;
 }
 
@@ -70,13 +96,18 @@ void NativeViewers::update_viewer(TimePoint now, PeerId peer, Viewer& viewer) {
   using Service = Viewer::Service;
   Service service = viewer.identity.limits.is_expired(wall_time_) ? Service::kExpired : Service::kServed;
   if (viewer.term == 0 || now > transport_.get_last_receive_time(peer) + kPauseTimeout) service = Service::kStandby;
-  const Service previous_service = viewer.service;
-  if (previous_service != Service::kStandby && (service != previous_service || last_hop_.is_ended(peer))) {
+  const auto previous_state = std::pair(viewer.service, viewer.is_active());
+  const std::optional<SessionEndReason> previous_refusal = viewer.refusal;
+  if (viewer.service != Service::kStandby && (service != viewer.service || last_hop_.is_ended(peer))) {
+    // The LastHop has counted the refusal of a session that it ended for lack of room.
+    if (last_hop_.is_ended(peer)) viewer.refusal = last_hop_.find_refusal();
     last_hop_.close_session(now, peer);
     viewer.service = Service::kStandby;
   }
+  if (service == Service::kStandby) viewer.refusal.reset();
   if (viewer.service != service) open_session(now, peer, viewer, service);
-  if (viewer.service != previous_service) send_role(now, peer, viewer);
+  if (previous_state != std::pair(viewer.service, viewer.is_active())) send_role(now, peer, viewer);
+  if (viewer.service == Service::kStandby && viewer.refusal != previous_refusal) send_view_status(now, peer, viewer);
   const bool is_served = viewer.service != Service::kStandby;
   if (is_served) {
     const PathStatus path = transport_.get_path_status(peer);
@@ -88,27 +119,29 @@ void NativeViewers::update_viewer(TimePoint now, PeerId peer, Viewer& viewer) {
 }
 
 void NativeViewers::open_session(TimePoint now, PeerId peer, Viewer& viewer, Viewer::Service service) {
+  // Each poll repeats the attempt, and the statistics count one refusal.
+  if (viewer.refusal) viewer.refusal = last_hop_.find_refusal();
+  if (viewer.refusal) return;
   const std::vector<std::string>& site_names = viewer.identity.limits.site_names;
   std::vector<SiteId> permitted_sites(site_names.size());
   std::ranges::transform(site_names, permitted_sites.begin(), make_site_id);
   // An expired viewer is told that it may have no stream.
   if (service == Viewer::Service::kExpired) permitted_sites = {SiteId::kNone};
-  const auto refusal = last_hop_.open_session(now, peer,
-                                              {.kind = SessionKind::kDatagram,
-                                               .permitted_sites = std::move(permitted_sites),
-                                               .viewer_name = viewer.identity.viewer_name,
-                                               .address = transport_.get_path_status(peer).address});
-  if (refusal) return;
+  viewer.refusal = last_hop_.open_session(now, peer,
+                                          {.kind = SessionKind::kDatagram,
+                                           .permitted_sites = std::move(permitted_sites),
+                                           .viewer_name = viewer.identity.viewer_name,
+                                           .address = transport_.get_path_status(peer).address});
+  if (viewer.refusal) return;
   viewer.service = service;
   for (const auto& [topic, request] : viewer.requests) last_hop_.receive_control(now, peer, topic, request);
 }
 
 void NativeViewers::send_role(TimePoint now, PeerId peer, const Viewer& viewer) {
-  const bool is_served = viewer.service != Viewer::Service::kStandby;
-  const ClientGatewayRole claim{.role = {.is_active = is_served, .term = viewer.term}};
+  const ClientGatewayRole claim{.role = {.is_active = viewer.is_active(), .term = viewer.term}};
   transport_.set_state(now, peer, Topic::kGatewayRole, encode_message(claim));
-  transport_.set_heartbeat_interval(peer, is_served ? kEdgeHeartbeatInterval : kStandbyEdgeHeartbeatInterval);
-  transport_.set_probing(peer, is_served);
+  transport_.set_heartbeat_interval(peer, viewer.is_active() ? kEdgeHeartbeatInterval : kStandbyEdgeHeartbeatInterval);
+  transport_.set_probing(peer, viewer.service != Viewer::Service::kStandby);
 }
 
 void NativeViewers::add_frame(const SharedFramePointer& shared, FramePointer frame, SendOptions options) {
@@ -125,13 +158,13 @@ TimePoint NativeViewers::advance(TimePoint now, bool is_available, Duration dead
     frames_.erase(frame_order_.front().get());
     frame_order_.pop_front();
   }
-  const TimePoint next_time = last_hop_.advance(now);
+  last_hop_.advance(now);
   output_time_ = now;
   for (const PeerId peer : last_hop_.take_ready_sessions()) {
     output_peer_ = peer;
     last_hop_.take_output(now, peer, *this);
   }
-  return std::min(next_time, poll_time_);
+  return std::min(last_hop_.get_next_time(), poll_time_);
 }
 
 bool NativeViewers::has_served_viewer() const {

@@ -18,7 +18,8 @@ class NativeViewers : private SessionSink {
   // A larger request is ignored.
   static constexpr size_t kMaxRequestSize = 32 << 10;
 
-  NativeViewers(Transport& transport, const Identity& identity, uint64_t seed);
+  NativeViewers(Transport& transport, const Identity& identity, std::shared_ptr<AdmissionController> admission,
+                uint64_t seed);
 
   void add_viewer(TimePoint now, PeerId peer, const Identity& identity);
   void remove_viewer(TimePoint now, PeerId peer);
@@ -28,6 +29,7 @@ class NativeViewers : private SessionSink {
   // Call it before receive_input gets `shared`, which has the bytes of `frame`.
   void add_frame(const SharedFramePointer& shared, FramePointer frame, SendOptions options);
   void set_wall_time(std::chrono::sys_seconds time) { wall_time_ = time; }
+  void set_budget(TimePoint now, const LastHopBudget& budget) { last_hop_.set_budget(now, budget); }
   void record_cpu_load(TimePoint now, double busy_share) { last_hop_.record_cpu_load(now, busy_share); }
   // Unless is_available, the viewers are asked to move. Returns the time of the next call.
   TimePoint advance(TimePoint now, bool is_available, Duration deadline);
@@ -42,7 +44,11 @@ class NativeViewers : private SessionSink {
     uint64_t term = 0;                     // As in EdgeSelection.
     std::map<Topic, ByteVector> requests;  // The newest of each state topic.
     enum class Service : uint8_t { kStandby, kServed, kExpired } service = Service::kStandby;
+    std::optional<SessionEndReason> refusal;  // The viewer has selected this edge, which has no room for it.
     std::optional<bool> sent_availability;
+
+    // A viewer follows the statuses only of the edge that claims the active role.
+    [[nodiscard]] bool is_active() const { return service != Service::kStandby || refusal; }
   };
   struct CachedFrame {
     FramePointer frame;
@@ -51,6 +57,8 @@ class NativeViewers : private SessionSink {
 
   void update_viewer(TimePoint now, PeerId peer, Viewer& viewer);
   void open_session(TimePoint now, PeerId peer, Viewer& viewer, Viewer::Service service);
+  // For a viewer without a session. Returns false if its view request is malformed.
+  bool send_view_status(TimePoint now, PeerId peer, const Viewer& viewer);
   void send_role(TimePoint now, PeerId peer, const Viewer& viewer);
 
   void send_state(Topic topic, ByteSpan value) override;
@@ -60,6 +68,7 @@ class NativeViewers : private SessionSink {
   void cancel_track(TrackId track) override;
 
   Transport& transport_;
+  std::string site_name_;
   LastHop last_hop_;
   std::map<PeerId, Viewer> viewers_;
   std::unordered_map<const SharedFrame*, CachedFrame> frames_;

@@ -207,11 +207,11 @@ void EdgeFeed::admit_layers(TimePoint now) {
     }
     return uplink_budget.admitted_rate;
   };
-  const BitRate base_rate = admit_range(0, 1, std::max(uplink.idle_rate, uplink.reserved_rate));
-  admit_range(1, kMaxLayerCount, uplink.idle_rate - base_rate);
-  used_reserved_rate_ = std::min(base_rate, uplink.reserved_rate);
+  base_rate_ = admit_range(0, 1, std::max(uplink.idle_rate, uplink.reserved_rate));
+  total_rate_ = base_rate_ + admit_range(1, kMaxLayerCount, uplink.idle_rate - base_rate_);
+  used_reserved_rate_ = std::min(base_rate_, uplink.reserved_rate);
   is_uplink_shared_ = uplink.reserved_rate < uplink.capacity;
-  exceeds_reserved_rate_ = base_rate > uplink.reserved_rate;
+  exceeds_reserved_rate_ = base_rate_ > uplink.reserved_rate;
   for (const Request& request : requests) {
     const bool fits = request.stream->refusal.cause == RefusalCause::kNone;
     const auto admitted_count = static_cast<uint8_t>(fits ? kMaxLayerCount : request.layer_count);

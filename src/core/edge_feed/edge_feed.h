@@ -76,6 +76,9 @@ class EdgeFeed {
   [[nodiscard]] size_t count_fed_children() const;
   // The part of FeedUplink::reserved_rate that is in use.
   [[nodiscard]] BitRate get_used_reserved_rate() const { return used_reserved_rate_; }
+  // What the fed children take of the uplink, with layer 0 and with all layers.
+  [[nodiscard]] BitRate get_base_rate() const { return base_rate_; }
+  [[nodiscard]] BitRate get_total_rate() const { return total_rate_; }
 
  private:
   struct Stream {
@@ -119,6 +122,8 @@ class EdgeFeed {
   bool are_statuses_stale_ = false;
   TimePoint update_time_ = kDistantPast;
   BitRate used_reserved_rate_;
+  BitRate base_rate_;
+  BitRate total_rate_;
   bool is_uplink_shared_ = false;  // With the studios, whose frames go first.
   bool exceeds_reserved_rate_ = false;
 };

@@ -104,8 +104,10 @@ bool SharedLimit::update_cutoff(const std::optional<SharedBudget>& shared_budget
     cutoff = refused == claims_.end() ? kNoCutoff : refused->first;
     if (admitted_rate <= *budget) cutoff = std::max(cutoff, cutoff_);
   }
+  admitted_rate_ = {};
+  for (const auto& [key, rate] : claims_) admitted_rate_ += key < cutoff ? rate : BitRate();
   claims_.clear();
-  base_rate_ = std::exchange(added_base_rate_, {});
+  added_base_rate_ = {};
   return std::exchange(cutoff_, cutoff) != cutoff;
 }
 

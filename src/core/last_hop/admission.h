@@ -47,8 +47,8 @@ class SharedLimit {
     return get_key(session, claim) < cutoff_;
   }
   [[nodiscard]] bool refuses_claims() const { return cutoff_ != kNoCutoff; }
-  // Of the claims of layer 0 in the last update.
-  [[nodiscard]] BitRate get_base_rate() const { return base_rate_; }
+  // Of the claims in the last update.
+  [[nodiscard]] BitRate get_admitted_rate() const { return admitted_rate_; }
 
  private:
   static constexpr double kNoCutoff = 1e9;
@@ -58,7 +58,7 @@ class SharedLimit {
   bool prefers_inside_;
   std::vector<std::pair<double, BitRate>> claims_;
   BitRate added_base_rate_;
-  BitRate base_rate_;
+  BitRate admitted_rate_;
   double cutoff_ = kNoCutoff;
 };
 

@@ -1,11 +1,11 @@
 // Routes the inputs and the sessions' messages to the parts, and keeps the sessions' timers.
 #include "core/last_hop/last_hop.h"
 
-#include <cmath>
 #include <queue>
 
 #include "core/base/error.h"
-#include "core/last_hop/cpu_budget.h"
+#include "core/last_hop/egress_pacer.h"
+#include "core/last_hop/load_limiter.h"
 #include "core/last_hop/session_input.h"
 #include "core/last_hop/session_output.h"
 #include "core/last_hop/stream_sender.h"
@@ -21,22 +21,18 @@ constexpr Duration kPauseTimeout = 3s;
 constexpr Duration kStallTimeout = 500ms;
 // A newcomer's first request takes less, so only a standby of this age is ended for their number.
 constexpr Duration kMinStandbyDuration = 1500ms;
-// When CPU time runs out after a burst of newcomers, those of this age are ended before others lose a stream.
-constexpr Duration kNewcomerDuration = 10s;
-// Of the viewers, for each reduction of the CpuBudget. Ending a session takes CPU time too, so it shows its gain late.
-constexpr double kMaxEndedShare = 0.05;
-// A budget of this multiple of layer 0 admits all of it.
-constexpr double kBaseRateMargin = 1.04;
-// Most of a session's CPU time does not depend on its rate. So a busy loop refuses newcomers while its budget still has
-// this multiple of layer 0, and the upper layers that remain absorb the variation of the load.
-constexpr double kCpuReserveFactor = 2;
+
+LastHopConfig add_missing_admission(LastHopConfig config) {
+  if (!config.admission) config.admission = std::make_shared<AdmissionController>();
+  return config;
+}
 
 }  // namespace
 
 class LastHop::Implementation {
  public:
   explicit Implementation(LastHopConfig config)
-      : context_{.config = std::move(config), .site = make_site_id(context_.config.site_name)},
+      : context_{.config = add_missing_admission(std::move(config)), .site = make_site_id(context_.config.site_name)},
         random_(~context_.config.seed) {
     context_.sources.site_names[context_.site] = context_.config.site_name;
   }
@@ -75,8 +71,8 @@ class LastHop::Implementation {
   }
 
   void examine_session(TimePoint now, ViewerSession& session) {
-    if (session.is_standby && standby_count_ > context_.config.max_session_count &&
-        now >= session.open_time + kMinStandbyDuration)
+    if (session.is_standby && session.phase < SessionPhase::kEnding && now >= session.open_time + kMinStandbyDuration &&
+        admission_.get_standby_count() > context_.config.max_session_count)
       end_session(session, SessionEndReason::kSessionLimit);
     if (now >= get_standby_timeout_time(session)) {
       const bool is_opening = session.phase == SessionPhase::kOpening;
@@ -91,12 +87,16 @@ class LastHop::Implementation {
     if (session.phase != SessionPhase::kEnded && !session.is_stream() && !has_datagram_output(session)) return;
     if (due_time > now) return set_timer(session, due_time);
     session.is_ready = true;
-    ready_sessions_.push_back(session.id);
+    pacer_.add_session(now, session);
   }
 
   void end_session(ViewerSession& session, SessionEndReason reason) {
     if (session.phase >= SessionPhase::kEnding) return;
-    if (session.is_standby) --standby_count_;
+    if (session.is_admitted) {
+      admission_.release_viewer(member_index_);
+    } else {
+      admission_.remove_standby();
+    }
     session.phase = session.is_stream() ? SessionPhase::kEnding : SessionPhase::kEnded;
     session.end_reason = reason;
     session.due_states.reset();
@@ -109,8 +109,13 @@ class LastHop::Implementation {
   }
 
   // The states that have changed since open_session were not sent to a standby, and its viewer has kept none.
-  void list_session(TimePoint now, ViewerSession& session) {
-    --standby_count_;
+  void activate_standby(TimePoint now, ViewerSession& session) {
+    if (const std::optional<SessionEndReason> refusal = admission_.admit_viewer(member_index_, /*is_outside=*/true)) {
+      ++context_.statistics.refused_session_count;
+      return end_session(session, *refusal);
+    }
+    admission_.remove_standby();
+    session.is_admitted = true;
     session_list_.push_back(&session);
     session.open_time = now;
     mark_first_states_due(session);
@@ -144,68 +149,9 @@ class LastHop::Implementation {
 
   void poll_sessions(TimePoint now) {
     context_.sources.remove_expired_items(now);
-    totals_ = {};
-    for (ViewerSession* session : session_list_) {
-      poll_session(now, *session);
-      totals_.add_session(*session);
-    }
-    // A budget that is far from binding needs no look at the single claims.
-    std::optional<SharedBudget> egress;
-    if (budget_.egress_rate &&
-        totals_.requested_outside_rate + totals_.outside_packet_rate > *budget_.egress_rate / 2) {
-      egress = {*budget_.egress_rate - totals_.outside_packet_rate,
-                budget_.base_egress_rate - totals_.outside_packet_rate};
-    }
-    end_excess_newcomers(now);
-    const std::optional<BitRate> cpu_rate = cpu_.get_rate();
-    views_.apply_budgets(session_list_, egress, cpu_rate ? std::optional(SharedBudget{*cpu_rate}) : std::nullopt);
+    for (ViewerSession* session : session_list_) poll_session(now, *session);
+    pacer_.set_rate(limiter_.apply_limits(now, session_list_));
   }
-
-  void end_excess_newcomers(TimePoint now) {
-    const std::optional<BitRate> budget = cpu_.get_rate();
-    const BitRate base_rate = views_.get_cpu_limit().get_base_rate() * kBaseRateMargin;
-    if (!budget || !cpu_.is_saturated() || base_rate <= *budget) return;
-    const double excess_share = std::min(1 - (*budget / base_rate), kMaxEndedShare);
-    auto excess_count = static_cast<size_t>(std::ceil(static_cast<double>(totals_.viewing_count) * excess_share));
-    // session_list_ is in order of arrival.
-    for (auto entry = session_list_.rbegin(); entry != session_list_.rend() && excess_count > 0; ++entry) {
-      ViewerSession& session = **entry;
-      if (now > session.open_time + kNewcomerDuration) return;
-      if (!session.is_outside() || session.phase >= SessionPhase::kEnding) continue;
-      if (session.request) --excess_count;
-      ++context_.statistics.refused_session_count;
-      end_session(session, SessionEndReason::kCpuFull);
-    }
-    if (excess_count == 0) cpu_.set_rate(base_rate);
-  }
-
-  // Whether layer 0 of every session's streams still fits with those that have no view yet, and one more.
-  [[nodiscard]] bool has_room(const SharedLimit& limit, std::optional<BitRate> budget) const {
-    if (!budget || totals_.viewing_count == 0) return true;
-    const auto session_count = static_cast<double>(session_list_.size() + 1);
-    return limit.get_base_rate() * (session_count / static_cast<double>(totals_.viewing_count)) <= *budget;
-  }
-
-  struct Totals {
-    size_t viewing_count = 0;
-    BitRate admitted_rate;
-    BitRate requested_rate;  // Without the shared budgets.
-    BitRate outside_rate;
-    BitRate outside_base_rate;
-    BitRate outside_packet_rate;
-    BitRate requested_outside_rate;
-
-    void add_session(const ViewerSession& session) {
-      if (session.request) ++viewing_count;
-      admitted_rate += session.link_demand.admitted_rate;
-      requested_rate += session.link_admitted_rate;
-      if (!session.is_outside()) return;
-      outside_rate += session.link_demand.admitted_rate;
-      outside_base_rate += session.base_rate;
-      outside_packet_rate += session.link_demand.packet_rate;
-      requested_outside_rate += session.link_admitted_rate;
-    }
-  };
 
   LastHopContext context_;
   Random random_;
@@ -213,9 +159,10 @@ class LastHop::Implementation {
   TrackService tracks_{context_};
   SessionInput input_{context_, views_, tracks_};
   StreamSender sender_{context_};
-  LastHopBudget budget_;
-  CpuBudget cpu_;
-  Totals totals_;  // Of the newest poll.
+  AdmissionController& admission_ = *context_.config.admission;
+  size_t member_index_ = admission_.add_member(context_.config);
+  LoadLimiter limiter_{context_, views_, member_index_,
+                       [this](ViewerSession& session, SessionEndReason reason) { end_session(session, reason); }};
 
   std::unordered_map<PeerId, std::unique_ptr<ViewerSession>> sessions_;
   std::vector<ViewerSession*> session_list_;  // Without the standbys.
@@ -224,9 +171,9 @@ class LastHop::Implementation {
   mutable PeerId found_id_ = PeerId::kNone;
   mutable ViewerSession* found_session_ = nullptr;
   size_t own_bid_count_ = 0;
-  size_t standby_count_ = 0;  // Without those that are ending.
   TimePoint poll_time_ = kDistantPast;
-  std::vector<PeerId> ready_sessions_;
+  TimePoint advance_time_ = kDistantPast;
+  EgressPacer pacer_;  // It has the ready sessions.
   std::vector<PeerId> taken_sessions_;
 };
 
@@ -268,28 +215,17 @@ void LastHop::set_site_urls(std::vector<std::string> site_urls) {
 
 void LastHop::set_budget(TimePoint /*now*/, const LastHopBudget& budget) {
   Implementation& self = *implementation_;
-  self.budget_ = budget;
-  self.views_.set_egress_refusal(budget.egress_refusal.value_or(
-      RefusalDetail::make_uplink_full(self.context_.site, budget.egress_rate.value_or(BitRate()))));
+  const RefusalDetail refusal = budget.egress_refusal.value_or(
+      RefusalDetail::make_uplink_full(self.context_.site, budget.egress_rate.value_or(BitRate())));
+  self.admission_.set_budget({budget.egress_rate, budget.base_egress_rate, refusal});
 }
 
-void LastHop::record_cpu_load(TimePoint /*now*/, double busy_share) {
-  Implementation& self = *implementation_;
-  self.cpu_.record_load(busy_share, self.totals_.admitted_rate, self.totals_.requested_rate);
-  self.context_.is_cpu_busy = self.cpu_.is_busy();
+void LastHop::record_cpu_load(TimePoint /*now*/, double busy_share, double handshake_share, double cpu_share) {
+  implementation_->limiter_.record_cpu_load(busy_share, handshake_share, cpu_share);
 }
 
 std::optional<SessionEndReason> LastHop::find_refusal() const {
-  const Implementation& self = *implementation_;
-  const LastHopConfig& config = self.context_.config;
-  if (self.session_list_.size() >= config.max_session_count) return SessionEndReason::kSessionLimit;
-  if (const std::optional<BitRate> rate = self.cpu_.get_rate();
-      rate && self.cpu_.is_busy() && !self.has_room(self.views_.get_cpu_limit(), *rate / kCpuReserveFactor))
-    return SessionEndReason::kCpuFull;
-  // A gateway's guests have no other server, so they share its budget by rank.
-  if (config.is_edge && !self.has_room(self.views_.get_egress_limit(), self.budget_.egress_rate))
-    return SessionEndReason::kEgressFull;
-  return std::nullopt;
+  return implementation_->admission_.find_refusal(implementation_->member_index_);
 }
 
 std::optional<SessionEndReason> LastHop::open_session(TimePoint now, PeerId session, ViewerSessionConfig config) {
@@ -297,10 +233,14 @@ std::optional<SessionEndReason> LastHop::open_session(TimePoint now, PeerId sess
   // Guests cannot exclude the studio's own browsers.
   const size_t max_guest_count = self.context_.config.max_session_count * 15 / 16;
   const bool exceeds_guest_limit = config.is_guest && self.sessions_.size() >= max_guest_count;
-  const std::optional<SessionEndReason> refusal =
-      exceeds_guest_limit ? SessionEndReason::kSessionLimit : find_refusal();
   const AddressLocation location = self.input_.locate_session(config);
-  if (refusal && (location == AddressLocation::kOutside || refusal == SessionEndReason::kSessionLimit)) {
+  const bool is_standby = config.kind == SessionKind::kStream && self.context_.config.is_edge;
+  std::optional<SessionEndReason> refusal = SessionEndReason::kSessionLimit;
+  if (!exceeds_guest_limit) {
+    refusal = is_standby ? find_refusal()
+                         : self.admission_.admit_viewer(self.member_index_, location == AddressLocation::kOutside);
+  }
+  if (refusal) {
     ++self.context_.statistics.refused_session_count;
     return refusal;
   }
@@ -316,9 +256,10 @@ std::optional<SessionEndReason> LastHop::open_session(TimePoint now, PeerId sess
   added.open_time = now;
   added.tie_breaker = self.random_.draw_uniform();
   added.phase = added.is_stream() ? SessionPhase::kOpening : SessionPhase::kOpen;
-  added.is_standby = added.is_stream() && self.context_.config.is_edge;
-  if (added.is_standby) {
-    ++self.standby_count_;
+  added.is_standby = is_standby;
+  added.is_admitted = !is_standby;
+  if (is_standby) {
+    self.admission_.add_standby();
   } else {
     self.session_list_.push_back(&added);
   }
@@ -354,7 +295,7 @@ void LastHop::close_session(TimePoint /*now*/, PeerId session) {
   if (closed.has_own_bid) --self.own_bid_count_;
   std::erase(self.context_.due_sessions, &closed);
   std::erase(self.session_list_, &closed);
-  std::erase(self.ready_sessions_, session);
+  self.pacer_.remove_session(closed);
   self.found_id_ = PeerId::kNone;
   self.found_session_ = nullptr;
   self.sessions_.erase(session);
@@ -362,6 +303,7 @@ void LastHop::close_session(TimePoint /*now*/, PeerId session) {
 
 TimePoint LastHop::advance(TimePoint now) {
   Implementation& self = *implementation_;
+  self.advance_time_ = now;
   if (now >= self.poll_time_) {
     self.poll_time_ = now + kPollInterval;
     self.poll_sessions(now);
@@ -389,13 +331,14 @@ TimePoint LastHop::advance(TimePoint now) {
 TimePoint LastHop::get_next_time() const {
   const Implementation& self = *implementation_;
   if (!self.context_.due_sessions.empty()) return kDistantPast;
-  return self.timers_.empty() ? self.poll_time_ : std::min(self.poll_time_, self.timers_.top().first);
+  return std::min(
+      {self.poll_time_, self.timers_.empty() ? kNever : self.timers_.top().first, self.pacer_.get_next_time()});
 }
 
 std::span<const PeerId> LastHop::take_ready_sessions() {
   Implementation& self = *implementation_;
   self.taken_sessions_.clear();
-  self.taken_sessions_.swap(self.ready_sessions_);
+  self.pacer_.take_sessions(self.advance_time_, self.taken_sessions_);
   return self.taken_sessions_;
 }
 
@@ -404,14 +347,7 @@ void LastHop::receive_message(TimePoint now, PeerId session, ByteSpan message) {
   ViewerSession& sender = self.get_session(session);
   const bool was_standby = sender.is_standby;
   const bool is_valid = self.input_.receive_message(now, sender, message);
-  if (was_standby && !sender.is_standby) {
-    const std::optional<SessionEndReason> refusal = find_refusal();
-    self.list_session(now, sender);
-    if (refusal) {
-      ++self.context_.statistics.refused_session_count;
-      self.end_session(sender, *refusal);
-    }
-  }
+  if (was_standby && !sender.is_standby) self.activate_standby(now, sender);
   if (!is_valid) self.end_session(sender, SessionEndReason::kProtocolError);
 }
 
@@ -422,7 +358,10 @@ std::optional<StreamMessage> LastHop::take_message(TimePoint now, PeerId session
   if (receiver.is_view_stale) self.views_.update_view(now, receiver);
   TimePoint due_time = kNever;
   std::optional<StreamMessage> message = self.sender_.take_message(now, receiver, due_time);
-  if (message) return message;
+  if (message) {
+    self.pacer_.record_send(now, message->size);
+    return message;
+  }
   receiver.is_ready = false;
   self.set_timer(receiver, std::max(due_time, now + kMinRetryDelay));
   return std::nullopt;
@@ -457,22 +396,23 @@ void LastHop::take_output(TimePoint now, PeerId session, SessionSink& sink) {
   ViewerSession& receiver = self.get_session(session);
   if (receiver.is_view_stale) self.views_.update_view(now, receiver);
   receiver.is_ready = false;
+  const uint64_t previous_size = self.context_.statistics.sent_size;
   take_datagram_output(now, self.context_, receiver, sink);
+  self.pacer_.record_send(now, self.context_.statistics.sent_size - previous_size);
 }
 
 LastHopStatistics LastHop::get_statistics(TimePoint now) const {
   const Implementation& self = *implementation_;
   LastHopStatistics statistics = self.context_.statistics;
-  Implementation::Totals totals;
   for (const ViewerSession* session : self.session_list_) {
-    totals.add_session(*session);
     if (session->link_demand.admitted_rate < session->link_demand.requested_rate) ++statistics.limited_session_count;
     if (session->link.model.get_overdue_time(now) > kStallTimeout) ++statistics.stalled_session_count;
+    if (!session->is_outside()) continue;
+    statistics.outside_rate += session->link_demand.admitted_rate;
+    statistics.outside_base_rate += session->base_rate;
+    statistics.requested_outside_rate += session->link_admitted_rate;
   }
   statistics.session_count = self.session_list_.size();
-  statistics.outside_rate = totals.outside_rate;
-  statistics.outside_base_rate = totals.outside_base_rate;
-  statistics.requested_outside_rate = totals.requested_outside_rate;
   return statistics;
 }
 

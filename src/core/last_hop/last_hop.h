@@ -21,6 +21,10 @@
 
 namespace viewcast {
 
+class AdmissionController;
+
+enum class SessionKind : uint8_t { kStream, kDatagram };
+
 struct LastHopConfig {
   // For the hello. The viewer counts this site's streams as local, and causes of the last hop name this site.
   std::string site_name;
@@ -30,14 +34,16 @@ struct LastHopConfig {
   bool is_edge = false;
   // A packet of a data track waits this long for other packets and frames, so that they share a write.
   Duration max_packet_hold_time{};
-  size_t max_session_count = 16384;  // An edge keeps as many standbys in addition.
+  // Of all LastHops with the same `admission` and session_kind together. An edge keeps as many standbys in addition.
+  size_t max_session_count = 16384;
   // This many sessions that are no guests' and may be inside are reported in LastHopReport::views. They add nothing to
   // the summed weights.
   size_t max_own_bid_count = 0;
   uint64_t seed = 0;  // Must be secret if a session has SessionLocation::kByRoundTrip.
+  // The LastHops of a process share it, and with it their limits. A LastHop without one has its own.
+  std::shared_ptr<AdmissionController> admission;
+  SessionKind session_kind = SessionKind::kStream;
 };
-
-enum class SessionKind : uint8_t { kStream, kDatagram };
 
 enum class SessionLocation : uint8_t {
   kOutside,
@@ -55,7 +61,8 @@ struct ViewerSessionConfig {
   bool excludes_page_tracks = false;  // For a gateway's guest. An edge has no page track.
 };
 
-// Past a limit, all sessions lose their upper layers and then their low ranks together, and newcomers are refused.
+// Past a limit, all sessions lose their upper layers and then their low ranks together. An edge refuses newcomers
+// before that costs layer 0, and ends its newest sessions if it does.
 struct LastHopBudget {
   std::optional<BitRate> egress_rate;  // Of frame bytes to all outside sessions.
   BitRate base_egress_rate;            // Their layers 0 may take this much, even if it is more than egress_rate.
@@ -121,12 +128,14 @@ class LastHop {
   std::optional<LastHopReport> take_report();
   // For the hellos from now on, and for the viewers that are asked to move.
   void set_site_urls(std::vector<std::string> site_urls);
+  // For all LastHops with the same LastHopConfig::admission together.
   void set_budget(TimePoint now, const LastHopBudget& budget);
   // Call it about every 100 ms with the share of the time since the previous call, from 0 to 1, in which the event loop
-  // was not waiting for events. Near 1, CPU time limits the sessions as a budget does.
-  void record_cpu_load(TimePoint now, double busy_share);
+  // was not waiting for events. Near 1, CPU time limits the sessions as a budget does. handshake_share is the part of
+  // busy_share that went to new connections, and cpu_share the thread's CPU time as a share of the same time.
+  void record_cpu_load(TimePoint now, double busy_share, double handshake_share = 0, double cpu_share = 1);
 
-  // Why open_session would refuse an outside session now. For a health check, and to refuse before a handshake.
+  // Why open_session would refuse an outside session now. It is thread-safe.
   [[nodiscard]] std::optional<SessionEndReason> find_refusal() const;
   // The host chooses `session`, which is unique within the process. If the result is present, no session was opened.
   [[nodiscard]] std::optional<SessionEndReason> open_session(TimePoint now, PeerId session, ViewerSessionConfig config);

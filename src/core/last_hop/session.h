@@ -108,8 +108,9 @@ struct ViewerSession {
   bool is_due = false;                // It is in the list of the sessions to examine.
   bool is_ready = false;              // The host knows that it has output.
   bool is_view_stale = false;
-  bool is_paused = false;   // The viewer is silent, so the session has no demand.
-  bool is_standby = false;  // An edge's stream session whose viewer has requested nothing yet.
+  bool is_paused = false;    // The viewer is silent, so the session has no demand.
+  bool is_standby = false;   // An edge's stream session whose viewer has requested nothing yet.
+  bool is_admitted = false;  // The AdmissionController counts it as a viewer, and otherwise as a standby.
   SessionPhase phase = SessionPhase::kOpening;
   LocationState location = LocationState::kOutside;
   std::bitset<static_cast<size_t>(SessionState::kCount)> due_states;
@@ -133,6 +134,7 @@ struct ViewerSession {
   ByteVector encoded_status;
   std::vector<std::pair<StreamId, StreamAudience>> demand;  // As reported.
   BitRate link_admitted_rate;                               // link_demand.admitted_rate without the shared budgets.
+  BitRate link_base_rate;                                   // Of link_admitted_rate, that of layer 0.
   BitRate base_rate;                                        // Of link_demand.admitted_rate, that of layer 0.
   AddressLocation address_location = AddressLocation::kOutside;
   uint64_t refusal_count = 0;

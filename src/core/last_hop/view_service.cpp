@@ -99,6 +99,7 @@ void ViewService::remove_view(ViewerSession& session) {
   session.request.reset();
   session.link_demand = {};
   session.link_admitted_rate = {};
+  session.link_base_rate = {};
   session.base_rate = {};
   update_demand(session);
 }
@@ -137,10 +138,12 @@ void ViewService::update_view(TimePoint now, ViewerSession& session) {
   std::erase_if(claims_, [](const LayerClaim& claim) { return claim.layer >= claim.entry->link_limit; });
   apply_shared_limits(session);
   session.link_admitted_rate = {};
+  session.link_base_rate = {};
   session.link_demand.admitted_rate = {};
   session.base_rate = {};
   for (const LayerClaim& claim : claims_) {
     session.link_admitted_rate += claim.rate;
+    if (claim.class_index < kFirstUpperLayerClass) session.link_base_rate += claim.rate;
     if (claim.layer >= get_admitted_count(*claim.entry)) continue;
     session.link_demand.admitted_rate += claim.rate;
     if (claim.class_index < kFirstUpperLayerClass) session.base_rate += claim.rate;

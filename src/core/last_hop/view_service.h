@@ -22,7 +22,6 @@ class ViewService {
                      const std::optional<SharedBudget>& cpu_budget);
   void set_egress_refusal(const RefusalDetail& detail) { egress_refusal_ = detail; }
   [[nodiscard]] const SharedLimit& get_egress_limit() const { return egress_limit_; }
-  [[nodiscard]] const SharedLimit& get_cpu_limit() const { return cpu_limit_; }
 
  private:
   // Empty unless the session's access excludes the stream.

@@ -1,7 +1,6 @@
 #include "daemon/edge_host/edge_host.h"
 
 #include <csignal>
-#include <ctime>
 #include <set>
 
 #include "daemon/edge_host/edge_web_service.h"
@@ -9,6 +8,7 @@
 #include "platform/files/file_descriptor.h"
 #include "platform/files/signal_block.h"
 #include "platform/log/log.h"
+#include "platform/runtime/cpu_quota.h"
 #include "platform/runtime/descriptor_limit.h"
 #include "platform/runtime/process_clock.h"
 #include "platform/runtime/udp_host.h"
@@ -29,13 +29,6 @@ void raise_open_file_limit(size_t max_viewer_count) {
     write_log_line("warning: the process may open {} files, which is less than twice edge.max_viewers = {}", limit,
                    max_viewer_count);
   }
-}
-
-Duration read_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::duration_cast<Duration>(std::chrono::seconds(time.tv_sec) +
-                                              std::chrono::nanoseconds(time.tv_nsec));
 }
 
 EdgeConfig make_edge_config(const EdgeFile& file, const UdpHost& host) {
@@ -60,7 +53,7 @@ class HostedEdge final : public Endpoint {
     for (const std::string& feature : host.get_missing_features()) write_log(start_time_, feature);
     if (!settings.web) return;
     raise_open_file_limit(settings.file.capacity.max_viewer_count);
-    web_service_.emplace(settings, [this](LastHopReport report) {
+    web_service_.emplace(settings, edge_.get_admission(), [this](LastHopReport report) {
       if (reports_.add_report(std::move(report))) host_.request_advance();
     });
     write_log(start_time_,

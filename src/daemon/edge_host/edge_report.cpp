@@ -32,10 +32,7 @@ void add_viewer_metrics(MetricSet& metrics, const char* kind, std::span<const La
 std::optional<SessionEndReason> EdgeReport::find_refusal() const {
   if (edge.state == EdgeState::kNoParent) return SessionEndReason::kUpstreamLost;
   if (edge.state != EdgeState::kServing) return SessionEndReason::kDraining;
-  // The loops have equal numbers of connections, so they fill at about the same time.
-  const auto is_full = [](const ViewerHubStatus& hub) { return hub.refusal.has_value(); };
-  if (2 * std::ranges::count_if(hubs, is_full) <= std::ssize(hubs)) return std::nullopt;
-  return std::ranges::find_if(hubs, is_full)->refusal;
+  return capacity_refusal;
 }
 
 EdgeLoad EdgeReport::sum_load() const {

@@ -13,6 +13,7 @@ struct EdgeReport {
   double protocol_busy_share = 0;
   std::vector<ViewerHubStatus> hubs;
   uint64_t refused_ticket_count = 0;
+  std::optional<SessionEndReason> capacity_refusal;  // Of the AdmissionController, for browsers.
 
   // Why a load balancer should send this edge no newcomers.
   [[nodiscard]] std::optional<SessionEndReason> find_refusal() const;

@@ -1,24 +1,20 @@
 #include "daemon/edge_host/edge_web_service.h"
 
-#include <sched.h>
-
 #include "core/base/error.h"
+#include "core/last_hop/admission_controller.h"
 #include "daemon/monitoring/metric_set.h"
-#include "platform/files/file_descriptor.h"
+#include "platform/runtime/cpu_quota.h"
 #include "platform/runtime/process_clock.h"
 
 namespace viewcast {
 namespace {
 
-// The share of uplink_mbps for frame bytes. The rest is for TLS, TCP and IP headers, pages and retransmissions.
-constexpr double kFrameShareOfUplink = 0.9;
 // An edge's viewers have a long deadline, so sound can wait for the next instant's write.
 constexpr Duration kMaxPacketHoldTime = 70ms;
 
-size_t count_usable_cores() {
-  cpu_set_t cores;
-  check_system_call(sched_getaffinity(0, sizeof(cores), &cores), "sched_getaffinity");
-  return static_cast<size_t>(CPU_COUNT(&cores));
+RedirectTargets make_redirect_targets(const EdgeSettings& settings) {
+  const Identity& identity = settings.credential.get_identity();
+  return {settings.file, settings.web.value().site_urls, {.site = identity.get_site_id(), .index = identity.index}};
 }
 
 WallTime read_precise_wall_time() {
@@ -40,6 +36,8 @@ class EdgeWebService::Worker final : public HttpApplication {
 
   EventLoop& get_loop() { return loop_; }
   ViewerHub& get_hub() { return hub_; }
+
+  [[nodiscard]] bool is_full() const override { return hub_.is_full(); }
 
   // The operator's token guards the metrics. The viewers' path checks tickets itself.
   [[nodiscard]] bool is_public_path(const std::string& path) const override { return path != "/metrics"; }
@@ -70,7 +68,7 @@ class EdgeWebService::Worker final : public HttpApplication {
   std::unique_ptr<WebSocketHandler> open_websocket(const HttpRequest& request, WebSocketNotifier notify) override {
     if (request.path != kViewerSocketPath) return nullptr;
     // First, because a full edge has no CPU time for signatures.
-    if (const std::optional<SessionEndReason> refusal = hub_.find_refusal()) return hub_.refuse_session(*refusal);
+    if (std::unique_ptr<WebSocketHandler> refusal = hub_.refuse_session_if_full()) return refusal;
     std::shared_ptr<TicketGate::Admission> admission;
     try {
       admission = service_.ticket_gate_.admit_spectator(read_wall_time(), request.token);
@@ -104,25 +102,27 @@ class EdgeWebService::Worker final : public HttpApplication {
   ViewerHub hub_;
 };
 
-EdgeWebService::EdgeWebService(const EdgeSettings& settings, const ViewerHub::ReportHandler& handle_report)
-    : ticket_gate_(settings.ticket_rules), edge_urls_(settings.web.value().site_urls) {
+EdgeWebService::EdgeWebService(const EdgeSettings& settings, std::shared_ptr<AdmissionController> admission,
+                               const ViewerHub::ReportHandler& handle_report)
+    : admission_(std::move(admission)),
+      ticket_gate_(settings.ticket_rules),
+      redirect_targets_(make_redirect_targets(settings)) {
   const EdgeCapacity& capacity = settings.file.capacity;
-  const size_t thread_count = std::min(capacity.thread_count.value_or(count_usable_cores()), capacity.max_viewer_count);
+  const size_t thread_count =
+      std::min(capacity.thread_count.value_or(count_affinity_cores()), capacity.max_viewer_count);
   const Identity& identity = settings.credential.get_identity();
-  const LastHopBudget budget{.egress_rate =
-                                 capacity.uplink_capacity * (kFrameShareOfUplink / static_cast<double>(thread_count))};
+  admission_->set_core_count(read_usable_core_count());
   std::vector<HttpWorker> http_workers;
   for (size_t index = 0; index < thread_count; ++index) {
-    const LastHopConfig config{
-        .site_name = identity.site_name,
-        .server_index = identity.index,
-        .site_urls = edge_urls_,
-        .is_edge = true,
-        .max_packet_hold_time = kMaxPacketHoldTime,
-        .max_session_count = (capacity.max_viewer_count + thread_count - 1 - index) / thread_count,
-        .seed = generate_seed()};
+    const LastHopConfig config{.site_name = identity.site_name,
+                               .server_index = identity.index,
+                               .site_urls = settings.web.value().site_urls,
+                               .is_edge = true,
+                               .max_packet_hold_time = kMaxPacketHoldTime,
+                               .max_session_count = capacity.max_viewer_count,
+                               .seed = generate_seed(),
+                               .admission = admission_};
     Worker& worker = *workers_.emplace_back(std::make_unique<Worker>(*this, config, handle_report));
-    worker.get_hub().post_task([budget](TimePoint now, LastHop& last_hop) { last_hop.set_budget(now, budget); });
     http_workers.push_back({worker.get_loop(), worker});
   }
   server_.emplace(settings.web.value().server_config, http_workers);
@@ -139,6 +139,7 @@ void EdgeWebService::post_inputs(const std::vector<LastHopInput>& inputs) {
 void EdgeWebService::publish_report(EdgeReport& report) {
   for (const auto& worker : workers_) report.hubs.push_back(worker->get_hub().get_status());
   report.refused_ticket_count = refused_ticket_count_;
+  report.capacity_refusal = admission_->find_process_refusal(SessionKind::kStream);
   const std::scoped_lock lock(mutex_);
   report_ = std::make_shared<EdgeReport>(report);
 }
@@ -152,7 +153,7 @@ void EdgeWebService::replace_settings(const EdgeSettings& settings) {
     worker->get_hub().post_site_urls(web.site_urls);
   }
   const std::scoped_lock lock(mutex_);
-  edge_urls_ = web.site_urls;
+  redirect_targets_ = make_redirect_targets(settings);
 }
 
 void EdgeWebService::set_drain_reason(std::optional<SessionEndReason> reason) {
@@ -167,8 +168,9 @@ std::shared_ptr<const EdgeReport> EdgeWebService::get_report() const {
 
 std::optional<std::string> EdgeWebService::choose_other_edge(const HttpRequest& request) {
   const std::scoped_lock lock(mutex_);
-  for (size_t attempt_count = 0; attempt_count < edge_urls_.size(); ++attempt_count) {
-    const std::string& url = edge_urls_[redirection_count_++ % edge_urls_.size()];
+  const std::vector<std::string> urls = redirect_targets_.list_live_urls(report_->edge.live_edges);
+  for (size_t attempt_count = 0; attempt_count < urls.size(); ++attempt_count) {
+    const std::string& url = urls[redirection_count_++ % urls.size()];
     if (parse_origin(url) != parse_authority(request.host, url.starts_with("https"))) return url;
   }
   return std::nullopt;

@@ -5,6 +5,7 @@
 
 #include "daemon/edge_host/edge_report.h"
 #include "daemon/edge_host/edge_settings.h"
+#include "daemon/edge_host/redirect_targets.h"
 #include "platform/http/static_assets.h"
 
 namespace viewcast {
@@ -14,11 +15,12 @@ class EdgeWebService {
  public:
   // Requires settings.web. handle_report is called on the loops' threads. Throws InputError if the listener cannot be
   // bound.
-  EdgeWebService(const EdgeSettings& settings, const ViewerHub::ReportHandler& handle_report);
+  EdgeWebService(const EdgeSettings& settings, std::shared_ptr<AdmissionController> admission,
+                 const ViewerHub::ReportHandler& handle_report);
   ~EdgeWebService();
 
   void post_inputs(const std::vector<LastHopInput>& inputs);
-  // Sets report.hubs and report.refused_ticket_count, and answers /healthz and /metrics from the result.
+  // Sets the browsers' part of `report`, and answers /healthz and /metrics from the result.
   void publish_report(EdgeReport& report);
   // Ends the sessions that the new ticket rules do not admit.
   void replace_settings(const EdgeSettings& settings);
@@ -37,12 +39,13 @@ class EdgeWebService {
 
   const StaticAssets assets_ = load_static_assets(find_asset_directory());
   std::optional<SessionEndReason> drain_reason_;
+  std::shared_ptr<AdmissionController> admission_;
   TicketGate ticket_gate_;
   std::atomic<uint64_t> refused_ticket_count_ = 0;
 
   mutable std::mutex mutex_;  // Guards the next three members.
   std::shared_ptr<const EdgeReport> report_ = std::make_shared<EdgeReport>();
-  std::vector<std::string> edge_urls_;
+  RedirectTargets redirect_targets_;
   size_t redirection_count_ = 0;
 
   std::vector<std::unique_ptr<Worker>> workers_;

@@ -1,19 +1,9 @@
 #include "daemon/monitoring/status_recorder.h"
 
-#include <ctime>
-
 #include "core/gateway/status_exchange.h"
+#include "platform/runtime/cpu_quota.h"
 
 namespace viewcast {
-namespace {
-
-Duration read_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::floor<Duration>(std::chrono::nanoseconds(time.tv_nsec));
-}
-
-}  // namespace
 
 StatusRecorder::StatusRecorder(Gateway& gateway, const UdpHost& host) : host_(host) {
   gateway.get_status_exchange().set_status_extension(

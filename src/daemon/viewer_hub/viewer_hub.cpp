@@ -4,6 +4,7 @@
 #include <atomic>
 #include <utility>
 
+#include "platform/runtime/cpu_quota.h"
 #include "platform/runtime/process_clock.h"
 
 namespace viewcast {
@@ -152,6 +153,12 @@ std::unique_ptr<WebSocketHandler> ViewerHub::open_session(ViewerSessionConfig co
   return std::make_unique<Session>(*this, id, needs_pings, std::move(notify), std::move(find_end_reason));
 }
 
+std::unique_ptr<WebSocketHandler> ViewerHub::refuse_session_if_full() {
+  const std::optional<SessionEndReason> refusal = find_refusal();
+  if (refusal && !drain_reason_) ++early_refusal_count_;
+  return refusal ? refuse_session(*refusal) : nullptr;
+}
+
 std::unique_ptr<WebSocketHandler> ViewerHub::refuse_session(SessionEndReason reason, std::string_view text) {
   return std::make_unique<RefusedSession>(last_hop_.encode_refusal(read_process_clock(), reason, text));
 }
@@ -203,14 +210,22 @@ void ViewerHub::apply_postings(TimePoint now) {
 
 void ViewerHub::measure_load(TimePoint now) {
   const Duration idle_time = loop_.get_idle_time();
-  last_hop_.record_cpu_load(now, compute_busy_share(idle_time - std::exchange(idle_time_at_load_time_, idle_time),
-                                                    now - std::exchange(load_time_, now)));
+  const Duration elapsed_time = now - std::exchange(load_time_, now);
+  const double busy_share =
+      compute_busy_share(idle_time - std::exchange(idle_time_at_load_time_, idle_time), elapsed_time);
+  const auto compute_share = [&](Duration total_time, Duration& previous_total_time) {
+    return to_seconds(total_time - std::exchange(previous_total_time, total_time)) / to_seconds(elapsed_time);
+  };
+  const double handshake_share = compute_share(loop_.get_forced_handshake_time(), handshake_time_at_load_time_);
+  last_hop_.record_cpu_load(now, busy_share, std::min(handshake_share, busy_share),
+                            compute_share(read_thread_cpu_time(), cpu_time_at_load_time_));
   if (find_refusal() == SessionEndReason::kCpuFull) cpu_full_time_ = now;
   if (now < status_time_ + kStatusInterval) return;
   check_access(now);
   const LastHopStatistics statistics = last_hop_.get_statistics(now);
   const std::scoped_lock lock(mutex_);
   status_.statistics = statistics;
+  status_.statistics.refused_session_count += early_refusal_count_;
   status_.refusal = find_refusal();
   status_.busy_share = compute_busy_share(idle_time - std::exchange(idle_time_at_status_time_, idle_time),
                                           now - std::exchange(status_time_, now));

@@ -50,6 +50,7 @@ class ViewerHub {
   // Replaces LastHopConfig::site_urls.
   void post_site_urls(std::vector<std::string> site_urls);
   [[nodiscard]] ViewerHubStatus get_status() const;
+  [[nodiscard]] bool is_full() const { return last_hop_.find_refusal().has_value(); }
 
   // These are for the loop's thread, that is, for HttpApplication::open_websocket.
 
@@ -60,6 +61,8 @@ class ViewerHub {
   // If the hub is full or drains, the handler sends the reason and closes. `find_end_reason` may be empty.
   std::unique_ptr<WebSocketHandler> open_session(ViewerSessionConfig config, WebSocketNotifier notify,
                                                  AccessCheck find_end_reason);
+  // Null if find_refusal is empty. It lets a host refuse before it checks a signature.
+  std::unique_ptr<WebSocketHandler> refuse_session_if_full();
   // The handler sends `reason` and `text`, as in LastHop::encode_refusal, and closes.
   [[nodiscard]] std::unique_ptr<WebSocketHandler> refuse_session(SessionEndReason reason, std::string_view text = {});
 
@@ -88,6 +91,9 @@ class ViewerHub {
   TimePoint cpu_full_time_ = kDistantPast;  // When find_refusal last gave kCpuFull.
   TimePoint load_time_;
   Duration idle_time_at_load_time_{};
+  Duration handshake_time_at_load_time_{};
+  Duration cpu_time_at_load_time_{};
+  uint64_t early_refusal_count_ = 0;  // Of refuse_session_if_full, without those of a drain.
   TimePoint status_time_;
   Duration idle_time_at_status_time_{};
 

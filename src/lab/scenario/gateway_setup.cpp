@@ -92,6 +92,9 @@ EdgeConfig make_edge_config(const Scenario& scenario, size_t site_index,
   EdgeConfig config{.deadline = from_milliseconds(scenario.audience_deadline_ms),
                     .uplink_capacity = BitRate::from_mbps(own_site.uplink_mbps * scenario.rate_scale),
                     .downlink_capacity = BitRate::from_mbps(own_site.downlink_mbps * scenario.rate_scale)};
+  config.do_viewers_use_uplink = std::ranges::any_of(scenario.viewers, [&](const Viewer& viewer) {
+    return viewer.site_index == site_index && viewer.uses_access_line;
+  });
   for (const size_t index : parent_indexes) {
     const Site& site = scenario.sites[index];
     if (site.is_edge()) config.viewer_site_names.push_back(site.name);

@@ -141,6 +141,12 @@ class DeploymentWriter {
         .capacity = {.uplink_capacity = config.uplink_capacity, .downlink_capacity = config.downlink_capacity},
         .viewer_site_names = config.viewer_site_names,
         .audience = {.deadline = config.deadline, .is_public = true}};
+    // An edge's file states one uplink for all its traffic, so it includes the last hops that bypass the site's.
+    for (const scenario::Viewer& viewer : scenario_.viewers) {
+      if (config.do_viewers_use_uplink || !scenario_.is_spectator(viewer)) continue;
+      const double mbps = viewer.last_hop ? viewer.last_hop->mbps : scenario_.sites[edge.site_index].uplink_mbps;
+      file.capacity.uplink_capacity += BitRate::from_mbps(mbps * scenario_.rate_scale);
+    }
     for (const EdgeParentConfig& parent : config.parents) {
       AddressTexts::Peer& peer = file.parents.emplace_back(AddressTexts::Peer{.site_name = parent.site_name});
       std::ranges::transform(parent.addresses, std::back_inserter(peer.addresses), format_socket_address);

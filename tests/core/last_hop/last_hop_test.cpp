@@ -347,7 +347,7 @@ TEST(LastHopBudget, ASaturatedLoopEndsFewNewcomersAndKeepsLayer0OfTheOthers) {
   Show show;
   for (int count = 0; count < 60; ++count) show.add_viewer();
   show.measure(2s, 0s);
-  for (int count = 0; count < 23; ++count) {
+  for (int count = 0; count < 45; ++count) {
     show.last_hop.record_cpu_load(show.get_time(), 1);
     show.run_for(100ms);
   }
@@ -357,7 +357,7 @@ TEST(LastHopBudget, ASaturatedLoopEndsFewNewcomersAndKeepsLayer0OfTheOthers) {
   EXPECT_THAT(std::ranges::count_if(show.viewers, is_served), testing::AllOf(Ge(45), testing::Lt(60)));
 }
 
-TEST(LastHopBudget, ABusyLoopRefusesNewcomersBeforeItsLastUpperLayers) {
+TEST(LastHopBudget, ABusyLoopRefusesNewcomersBeforeAnyViewerLosesLayer0) {
   Show show;
   for (int count = 0; count < 20; ++count) show.add_viewer();
   show.run_for(2s);
@@ -367,8 +367,10 @@ TEST(LastHopBudget, ABusyLoopRefusesNewcomersBeforeItsLastUpperLayers) {
   }
   EXPECT_EQ(show.last_hop.find_refusal(), SessionEndReason::kCpuFull);
   show.measure(500ms, kCountedTime);
-  const auto has_upper_layer = [](const auto& viewer) { return viewer->counts.frames[0][1] >= kFrameCount; };
-  EXPECT_GE(std::ranges::count_if(show.viewers, has_upper_layer), 10);
+  for (const auto& viewer : show.viewers) {
+    EXPECT_GE(viewer->counts.frames[3][0], kFrameCount);
+    EXPECT_THAT(viewer->refusal_reasons, testing::IsEmpty());
+  }
 }
 
 ShowOptions make_edge_options(size_t max_session_count) {

@@ -22,6 +22,7 @@ TEST(CpuQuota, TheQuotaOfTheOwnGroupOrOfAnyAncestorCounts) {
   EXPECT_EQ(read_period(), 20ms);
   std::ofstream(root / "system.slice/cpu.max") << "30000 50000\n";
   EXPECT_EQ(read_period(), 50ms);
+  EXPECT_EQ(read_usable_core_count(root / "cgroup", root), 0.25);
   // A container sees its own group as the root.
   std::ofstream(root / "cgroup") << "0::/\n";
   std::ofstream(root / "cpu.max") << "50000 100000\n";

@@ -33,4 +33,4 @@ def run_show():
     )
 
 
-run_case(run_show, expected_failure="intermittent")
+run_case(run_show)

@@ -1,0 +1,1 @@
+# Admission at an edge

@@ -1,0 +1,96 @@
+// Decides for all LastHops of a process how many viewers it admits, and divides the uplink among them.
+//
+// A newcomer is admitted while layer 0 of every viewer's streams fits with its own, in the uplink and in the CPU time
+// of its event loop. A viewer whose streams have no rate yet is expected to cost as much as the others do, or last did.
+// Viewers are ended only if layer 0 no longer fits, which is at a higher load, so an ended one is not admitted again.
+//
+// Each LastHop is a member, and reports its demand about every 100 ms. Every function is thread-safe.
+#pragma once
+
+#include <mutex>
+
+#include "core/last_hop/admission.h"
+
+namespace viewcast {
+
+// Newcomers are admitted until layer 0 takes this share of the uplink's budget.
+inline constexpr double kMaxAdmittedEgressShare = 0.93;
+
+// Of one member's outside sessions. Rates are those that the sessions' own links admit.
+struct EgressDemand {
+  size_t receiving_count = 0;  // The sessions with a base_rate.
+  size_t waiting_count = 0;    // Those that are expected to get one.
+  BitRate base_rate;           // Of layer 0.
+  BitRate requested_rate;      // Of all layers.
+  BitRate packet_rate;         // Of data tracks.
+};
+
+struct EgressGrant {
+  std::optional<SharedBudget> budget;  // Empty if the uplink is far from full.
+  std::optional<RefusalDetail> refusal;
+  size_t excess_count = 0;  // The member must end this many of its receiving sessions.
+};
+
+class AdmissionController {
+ public:
+  // Returns the member's index. config.max_session_count limits the sum of the members with its session_kind.
+  size_t add_member(const LastHopConfig& config);
+  void set_budget(const LastHopBudget& budget);
+  // The CPU time that the members' threads may take together, in cores.
+  void set_core_count(double core_count);
+
+  // Why the member would refuse an outside session.
+  [[nodiscard]] std::optional<SessionEndReason> find_refusal(size_t member_index) const;
+  // Empty if any member for `kind` would admit one.
+  [[nodiscard]] std::optional<SessionEndReason> find_process_refusal(SessionKind kind) const;
+  // Counts a viewer unless it returns a refusal. Only max_session_count applies to one that is not outside.
+  [[nodiscard]] std::optional<SessionEndReason> admit_viewer(size_t member_index, bool is_outside);
+  void release_viewer(size_t member_index);
+
+  // A standby is no viewer. The members keep max_session_count of them together.
+  void add_standby();
+  void remove_standby();
+  [[nodiscard]] size_t get_standby_count() const;
+
+  // `cpu_share` is the CPU time of the member's thread, in cores. Returns the used share of set_core_count's limit.
+  double record_cpu_use(size_t member_index, double cpu_share);
+  // The viewers for whom the member's thread has time.
+  void set_cpu_viewer_limit(size_t member_index, size_t viewer_count);
+  // The whole grant counts as used until record_egress_use.
+  EgressGrant request_egress(TimePoint now, size_t member_index, const EgressDemand& demand);
+  // Returns the rate at which the member of an edge may send: its part of the line, in proportion to `rate`.
+  std::optional<BitRate> record_egress_use(size_t member_index, BitRate rate);
+  // Layer 0 and the data tracks of all members.
+  [[nodiscard]] BitRate get_base_egress_rate() const;
+
+ private:
+  struct Member {
+    SessionKind kind{};
+    size_t max_session_count = 0;
+    // A gateway refuses and ends nobody for its uplink: its guests have no other server, so they share it by rank.
+    bool is_edge = false;
+    size_t viewer_count = 0;
+    size_t cpu_viewer_limit = SIZE_MAX;
+    double cpu_share = 0;
+    EgressDemand demand;  // Its rates and used_rate are shares of the budget, which may exceed the frame bytes.
+    BitRate used_rate;
+  };
+
+  // These require mutex_.
+  [[nodiscard]] std::optional<SessionEndReason> find_member_refusal(const Member& member) const;
+  [[nodiscard]] EgressDemand sum_demand() const;
+  [[nodiscard]] BitRate get_base_capacity() const;
+  [[nodiscard]] SharedBudget divide_budget(const Member& member, const EgressDemand& total) const;
+  size_t remove_excess_demand(TimePoint now, Member& member, const EgressDemand& total);
+
+  mutable std::mutex mutex_;
+  std::vector<Member> members_;
+  LastHopBudget budget_;
+  double core_count_ = std::numeric_limits<double>::infinity();
+  size_t standby_count_ = 0;
+  BitRate viewer_rate_;                     // The expected base_rate and packet_rate of one viewer.
+  TimePoint excess_time_ = kDistantPast;    // When viewers were last ended.
+  TimePoint overload_start_time_ = kNever;  // Since when layer 0 has not fitted.
+};
+
+}  // namespace viewcast
