@@ -6,6 +6,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <limits>
 
 #include "core/base/units.h"
@@ -14,9 +15,11 @@ namespace viewcast {
 
 class CpuCostModel {
  public:
-  // Both are from the measurements in journal/edge-admission.md.
+  // These are from the measurements in journal/edge-admission.md.
   static constexpr double kIdleSessionWork = 0.5;
   static constexpr BitRate kRatePerWork = BitRate::from_mbps(5);
+  // Opening a session and checking its ticket take as much as serving a viewer for this long.
+  static constexpr Duration kOpenCost = 1500ms;
 
   static double compute_work(size_t session_count, size_t receiving_count, BitRate rate) {
     return static_cast<double>(receiving_count) +
@@ -25,8 +28,14 @@ class CpuCostModel {
 
   // Call it about every 100 ms.
   void record_load(double busy_share, double work) {
-    load_ += kSampleWeight * (busy_share - load_);
-    work_ += kSampleWeight * (work - work_);
+    // One stall of the host would otherwise look like a high cost, most of all while the audience is small.
+    std::shift_left(samples_.begin(), samples_.end(), 1);
+    samples_.back() = {busy_share, work};
+    auto sorted_samples = samples_;
+    std::ranges::sort(sorted_samples);
+    const auto [median_load, median_work] = sorted_samples[sorted_samples.size() / 2];
+    load_ += kSampleWeight * (median_load - load_);
+    work_ += kSampleWeight * (median_work - work_);
   }
 
   [[nodiscard]] double predict_load(double work) const {
@@ -50,6 +59,7 @@ class CpuCostModel {
     return std::clamp((load_ - kFixedLoad) / std::max(work_, 1.0), 0.0, kMaxMarginalLoad);
   }
 
+  std::array<std::pair<double, double>, 5> samples_{};  // The newest loads, each with its work.
   double load_ = 0;
   double work_ = 0;
 };

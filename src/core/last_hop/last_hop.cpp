@@ -220,8 +220,8 @@ void LastHop::set_budget(TimePoint /*now*/, const LastHopBudget& budget) {
   self.admission_.set_budget({budget.egress_rate, budget.base_egress_rate, refusal});
 }
 
-void LastHop::record_cpu_load(TimePoint /*now*/, double busy_share, double handshake_share, double cpu_share) {
-  implementation_->limiter_.record_cpu_load(busy_share, handshake_share, cpu_share);
+void LastHop::record_cpu_load(TimePoint now, double busy_share, double handshake_share, double cpu_share) {
+  implementation_->limiter_.record_cpu_load(now, busy_share, handshake_share, cpu_share);
 }
 
 std::optional<SessionEndReason> LastHop::find_refusal() const {
@@ -246,6 +246,7 @@ std::optional<SessionEndReason> LastHop::open_session(TimePoint now, PeerId sess
   }
   const auto [entry, is_new] = self.sessions_.try_emplace(session, std::make_unique<ViewerSession>());
   VIEWCAST_ASSERT(is_new);
+  self.limiter_.record_session_open();
   ViewerSession& added = *entry->second;
   added.id = session;
   added.config = std::move(config);

@@ -43,6 +43,7 @@ struct LastHopConfig {
   // The LastHops of a process share it, and with it their limits. A LastHop without one has its own.
   std::shared_ptr<AdmissionController> admission;
   SessionKind session_kind = SessionKind::kStream;
+  double core_share = 1;  // Less than 1 if the process has more event loops than cores.
 };
 
 enum class SessionLocation : uint8_t {

@@ -17,9 +17,12 @@ constexpr double kUpperLayerLoadFactor = 3;
 // kMaxOverloadDuration, as it is while another process takes its core.
 constexpr double kMaxTransientLoad = 1.3;
 constexpr Duration kMaxOverloadDuration = 2s;
-constexpr Duration kViewerLimitHoldTime = 20s;
-// Above this share of the viewer limit, the limit is averaged. Each dip of the load would otherwise admit viewers.
+// The backlog of an overload outlasts its cause by up to this much.
+constexpr Duration kMinReductionInterval = 1s;
+// The viewer limit is averaged above this share of it, and for this long after a reduction. Each dip of the load would
+// otherwise admit viewers.
 constexpr double kMinAveragedShare = 0.8;
+constexpr Duration kAveragingDuration = 20s;
 constexpr double kViewerLimitSampleWeight = 0.02;
 // A viewer sends its first ranking sooner.
 constexpr Duration kMaxRankingDelay = 2s;
@@ -40,7 +43,7 @@ void add_session_demand(TimePoint now, const ViewerSession& session, EgressDeman
 
 }  // namespace
 
-void LoadLimiter::record_cpu_load(double busy_share, double handshake_share, double cpu_share) {
+void LoadLimiter::record_cpu_load(TimePoint now, double busy_share, double handshake_share, double cpu_share) {
   const double viewer_share = busy_share - handshake_share;
   // Under a cgroup's quota, or with more threads than cores, the process is full before any of its threads.
   const double process_load =
@@ -53,7 +56,10 @@ void LoadLimiter::record_cpu_load(double busy_share, double handshake_share, dou
   const auto dropped_count = static_cast<double>(load_statistics_.dropped_frame_count - previous.dropped_frame_count);
   // The load cannot exceed 1, so a greater overload shows as work that is left undone.
   const double completed_share = cpu_budget_.is_saturated() ? (sent_count + 1) / (sent_count + dropped_count + 1) : 1;
-  cpu_cost_.record_load(load, totals_.compute_work(totals_.admitted_rate) * completed_share);
+  const Duration elapsed_time = std::max<Duration>(now - std::exchange(load_time_, now), 1ms);
+  const double open_work = static_cast<double>(std::exchange(opened_session_count_, 0)) *
+                           to_seconds(CpuCostModel::kOpenCost) / to_seconds(elapsed_time);
+  cpu_cost_.record_load(load, (totals_.compute_work(totals_.admitted_rate) * completed_share) + open_work);
   context_.is_cpu_busy = cpu_budget_.is_busy();
 }
 
@@ -80,19 +86,21 @@ void LoadLimiter::limit_viewers_by_cpu(TimePoint now, std::span<ViewerSession* c
   const bool is_overloaded = cpu_budget_.is_saturated() && base_load > kMaxBaseLoad;
   if (is_overloaded) overload_start_time_ = std::min(overload_start_time_, now);
   if (!cpu_budget_.is_saturated()) overload_start_time_ = kNever;
-  if (is_overloaded && viewer_limit < totals_.session_count &&
+  const auto limit = static_cast<double>(viewer_limit);
+  if (is_overloaded && viewer_limit < totals_.session_count && now >= reduction_time_ + kMinReductionInterval &&
       (base_load > kMaxTransientLoad || now >= overload_start_time_ + kMaxOverloadDuration)) {
     end_newest_sessions(now, sessions, totals_.session_count - viewer_limit, SessionEndReason::kCpuFull);
-    held_viewer_count_ = std::max(totals_.session_count, viewer_limit);
-    hold_end_time_ = now + kViewerLimitHoldTime;
+    reduction_time_ = now;
+    mean_viewer_limit_ = limit;
   }
-  const auto limit = static_cast<double>(viewer_limit);
-  const bool is_nearly_full = static_cast<double>(totals_.session_count) > limit * kMinAveragedShare;
-  mean_viewer_limit_ = is_nearly_full ? std::lerp(mean_viewer_limit_.value_or(limit), limit, kViewerLimitSampleWeight)
-                                      : std::optional<double>();
+  if (static_cast<double>(totals_.session_count) > limit * kMinAveragedShare ||
+      now < reduction_time_ + kAveragingDuration) {
+    mean_viewer_limit_ = std::lerp(mean_viewer_limit_.value_or(limit), limit, kViewerLimitSampleWeight);
+  } else {
+    mean_viewer_limit_.reset();
+  }
   context_.config.admission->set_cpu_viewer_limit(
-      member_index_, std::min({viewer_limit, static_cast<size_t>(mean_viewer_limit_.value_or(limit)),
-                               now < hold_end_time_ ? held_viewer_count_ : SIZE_MAX}));
+      member_index_, std::min(viewer_limit, static_cast<size_t>(mean_viewer_limit_.value_or(limit))));
 }
 
 LoadLimiter::Totals LoadLimiter::sum_sessions(TimePoint now, std::span<ViewerSession* const> sessions) {

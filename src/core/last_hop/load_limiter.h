@@ -19,7 +19,8 @@ class LoadLimiter {
       : context_(context), views_(views), member_index_(member_index), end_session_(std::move(end_session)) {}
 
   // As LastHop::record_cpu_load.
-  void record_cpu_load(double busy_share, double handshake_share, double cpu_share);
+  void record_cpu_load(TimePoint now, double busy_share, double handshake_share, double cpu_share);
+  void record_session_open() { ++opened_session_count_; }
   // Call it about every 100 ms. `sessions` is in order of admission, and has no standby. Returns the rate for
   // the EgressPacer.
   std::optional<BitRate> apply_limits(TimePoint now, std::span<ViewerSession* const> sessions);
@@ -54,12 +55,12 @@ class LoadLimiter {
   CpuBudget cpu_budget_;
   CpuCostModel cpu_cost_;
   Totals totals_;
-  LastHopStatistics load_statistics_;  // At the previous record_cpu_load.
+  TimePoint load_time_ = kDistantPast;  // Of the previous record_cpu_load.
+  LastHopStatistics load_statistics_;   // At load_time_.
+  size_t opened_session_count_ = 0;     // Since load_time_.
   std::optional<double> mean_viewer_limit_;
   TimePoint overload_start_time_ = kNever;
-  // After sessions were ended for lack of CPU time, the viewers stay this few until hold_end_time_.
-  size_t held_viewer_count_ = 0;
-  TimePoint hold_end_time_ = kDistantPast;
+  TimePoint reduction_time_ = kDistantPast;  // When sessions were last ended for lack of CPU time.
 };
 
 }  // namespace viewcast

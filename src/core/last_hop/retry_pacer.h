@@ -13,12 +13,16 @@ class RetryPacer {
   static constexpr Duration kRetryInterval = 10ms;  // Handshakes at this rate take about 7% of a core.
   static constexpr Duration kMaxDelay = 20s;
 
+  // core_share is as in LastHopConfig.
+  explicit RetryPacer(double core_share) : interval_(std::chrono::round<Duration>(kRetryInterval / core_share)) {}
+
   Duration take_retry_delay(TimePoint now) {
-    retry_time_ = std::clamp(retry_time_ + kRetryInterval, now, now + kMaxDelay);
+    retry_time_ = std::clamp(retry_time_ + interval_, now, now + kMaxDelay);
     return retry_time_ - now;
   }
 
  private:
+  Duration interval_;
   TimePoint retry_time_ = kDistantPast;  // Of the newest refusal.
 };
 

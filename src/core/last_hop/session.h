@@ -191,7 +191,7 @@ struct LastHopContext {
   LastHopConfig config;
   SiteId site = SiteId::kNone;
   SourceTable sources;
-  RetryPacer retry_pacer;
+  RetryPacer retry_pacer{config.core_share};
   bool has_parent = true;
   std::vector<ViewerSession*> due_sessions;
   LastHopReport report;

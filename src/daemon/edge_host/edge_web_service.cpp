@@ -1,5 +1,7 @@
 #include "daemon/edge_host/edge_web_service.h"
 
+#include <cmath>
+
 #include "core/base/error.h"
 #include "core/last_hop/admission_controller.h"
 #include "daemon/monitoring/metric_set.h"
@@ -108,10 +110,11 @@ EdgeWebService::EdgeWebService(const EdgeSettings& settings, std::shared_ptr<Adm
       ticket_gate_(settings.ticket_rules),
       redirect_targets_(make_redirect_targets(settings)) {
   const EdgeCapacity& capacity = settings.file.capacity;
+  const double core_count = read_usable_core_count();
   const size_t thread_count =
-      std::min(capacity.thread_count.value_or(count_affinity_cores()), capacity.max_viewer_count);
+      std::min(capacity.thread_count.value_or(static_cast<size_t>(std::ceil(core_count))), capacity.max_viewer_count);
   const Identity& identity = settings.credential.get_identity();
-  admission_->set_core_count(read_usable_core_count());
+  admission_->set_core_count(core_count);
   std::vector<HttpWorker> http_workers;
   for (size_t index = 0; index < thread_count; ++index) {
     const LastHopConfig config{.site_name = identity.site_name,
@@ -121,7 +124,8 @@ EdgeWebService::EdgeWebService(const EdgeSettings& settings, std::shared_ptr<Adm
                                .max_packet_hold_time = kMaxPacketHoldTime,
                                .max_session_count = capacity.max_viewer_count,
                                .seed = generate_seed(),
-                               .admission = admission_};
+                               .admission = admission_,
+                               .core_share = std::min(core_count / static_cast<double>(thread_count), 1.0)};
     Worker& worker = *workers_.emplace_back(std::make_unique<Worker>(*this, config, handle_report));
     http_workers.push_back({worker.get_loop(), worker});
   }

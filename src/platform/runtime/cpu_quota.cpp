@@ -47,16 +47,12 @@ Duration read_cpu_quota_period(const std::filesystem::path& membership_file,
 
 double read_usable_core_count(const std::filesystem::path& membership_file,
                               const std::filesystem::path& root_directory) {
-  auto core_count = static_cast<double>(count_affinity_cores());
+  cpu_set_t cores;
+  check_system_call(sched_getaffinity(0, sizeof(cores), &cores), "sched_getaffinity");
+  auto core_count = static_cast<double>(CPU_COUNT(&cores));
   for (const CpuQuota& quota : read_cpu_quotas(membership_file, root_directory))
     core_count = std::min(core_count, to_seconds(quota.cpu_time) / to_seconds(quota.period));
   return core_count;
-}
-
-size_t count_affinity_cores() {
-  cpu_set_t cores;
-  check_system_call(sched_getaffinity(0, sizeof(cores), &cores), "sched_getaffinity");
-  return static_cast<size_t>(CPU_COUNT(&cores));
 }
 
 Duration read_thread_cpu_time() {

@@ -13,8 +13,6 @@ Duration read_cpu_quota_period(const std::filesystem::path& membership_file = "/
 // The CPU time that this process may take, in cores: the size of its affinity mask, or the least of those quotas.
 double read_usable_core_count(const std::filesystem::path& membership_file = "/proc/self/cgroup",
                               const std::filesystem::path& root_directory = "/sys/fs/cgroup");
-// The size of the affinity mask.
-size_t count_affinity_cores();
 // The CPU time that the calling thread has taken.
 Duration read_thread_cpu_time();
 

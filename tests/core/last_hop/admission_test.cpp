@@ -53,7 +53,8 @@ class EdgeProcess {
         thread->run_for(kStep);
         const LastHopStatistics after = thread->last_hop.get_statistics(thread->get_time());
         const double work = (static_cast<double>(after.message_count - before.message_count) / 45) +
-                            (static_cast<double>(after.sent_size - before.sent_size) / 1.8e6);
+                            (static_cast<double>(after.sent_size - before.sent_size) / 1.8e6) +
+                            (static_cast<double>(after.session_count - before.session_count) * join_cost);
         thread->last_hop.record_cpu_load(thread->get_time(), std::min(cpu_cost * work, 1.0));
       }
     }
@@ -81,6 +82,7 @@ class EdgeProcess {
   std::shared_ptr<AdmissionController> admission = std::make_shared<AdmissionController>();
   std::vector<std::unique_ptr<Show>> threads;
   double cpu_cost = 0;
+  double join_cost = 0;  // The load of a step in which one viewer joins.
 };
 
 TEST(EdgeAdmission, OneThreadMayHaveAllViewersAndTheLimitIsExact) {
@@ -167,6 +169,18 @@ TEST(EdgeAdmission, ASteadyOverloadOfCpuTimeEndsNoViewerAndIsAlwaysReported) {
   }
   EXPECT_THAT(edge.threads[0]->viewers.size(), testing::AllOf(testing::Ge(16), testing::Le(18)));
   EXPECT_EQ(edge.count_served_viewers(), edge.threads[0]->viewers.size());
+}
+
+TEST(EdgeAdmission, TheCpuTimeOfJoinsIsNotTakenForThatOfViewers) {
+  EdgeProcess edge(1);
+  edge.cpu_cost = 0.2;
+  edge.join_cost = 0.45;
+  for (int step_count = 0; step_count < 12; ++step_count) {
+    edge.add_viewers(0, 6);
+    edge.run_for(kStep);
+  }
+  edge.run_for(1s);
+  EXPECT_EQ(edge.count_served_viewers(), 72);
 }
 
 TEST(EdgeAdmission, AnEarlyAudienceIsLimitedByTheCpuTimeThatItsFramesWillTake) {
