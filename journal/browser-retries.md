@@ -12,3 +12,21 @@ A refusal costs an edge a TLS handshake, about 0.7 ms of CPU time. The browser c
 | The server states the delay (chosen) | A few refused browsers retry every 2 s. A crowd returns at 100 a second for each thread, up to 2,000 browsers a thread, and fills free room at that rate |
 
 The cost is that the last of a large crowd enters up to 30 s after room for all has appeared at the same edge.
+
+## Moves
+
+A move costs the new edge a second of double service, and a handshake for the next standby. So a whole audience must not move for a cause
+that all edges share.
+
+| Signal | Result |
+| --- | --- |
+| The edge asks its browsers to move when it has no parent (before) | An outage of the origin moved everybody |
+| The browser compares the parent states of its edge and its standby (chosen) | After a pause of the origin of 1.5 s, none of 1,612 spectators had a gap of over 307 ms |
+| The edge states that it is slow | Not built. It cannot see a slow route, and all its browsers would leave at once |
+| The browser measures its time without timely frames, while the statuses put the cause at this edge or nowhere (chosen) | It cannot tell a slow edge from its own slow line, so each move doubles the limit |
+
+## The first instant
+
+A viewer delivers nothing that was captured before its start, because its predecessor may have delivered that. A browser's start was the
+edge's hello. It is now its first attempt to connect, at which the predecessor has ended too. So the handshake and the frame's path
+overlap, and the edge's cached frames count. An older frame is never safe, since the predecessor's edge may have been faster.

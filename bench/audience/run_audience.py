@@ -36,7 +36,7 @@ from show import (
 
 Summary = dict[str, Any]
 
-HISTOGRAM_NAMES = ("latency_ms", "join_ms", "answer_ms", "longest_gap_ms")
+HISTOGRAM_NAMES = ("latency_ms", "join_ms", "answer_ms", "longest_gap_ms", "longest_unexplained_gap_ms")
 NCHAN_CONFIGURATION = """
 load_module /usr/lib/nginx/modules/ngx_nchan_module.so;
 daemon off;

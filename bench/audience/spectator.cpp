@@ -46,6 +46,8 @@ Spectator::Spectator(const LoadPlan& plan, uint32_t index, ClientLoop& loop, Loa
 
 void Spectator::finish_record() {
   record_instant(plan_.window_end_time);
+  if (answer_time_) record_answer(plan_.window_end_time);
+  record_.longest_unexplained_gap.add_sample(answer_time_ ? longest_unexplained_gap_ : longest_gap_);
   const double expected_count =
       to_seconds(plan_.window_end_time - plan_.window_start_time) * kFramesPerSecond * plan_.ranking_length;
   const double share = static_cast<double>(checker_.get_frame_count()) / expected_count;
@@ -87,6 +89,7 @@ void Spectator::send_message(PeerId socket, ByteSpan message) {
 }
 
 void Spectator::handle_open(WebSocketClient& client) {
+  ++record_.counts[is_in_window(read_monotonic_clock()) ? "handshakes_in_window" : "handshakes_outside_window"];
   client_.record_socket_open(read_monotonic_clock(), get_connection(client).socket);
   handle_timer();
 }
@@ -115,6 +118,8 @@ void Spectator::handle_timer() {
     if (poll_events(*core) || next_time <= now) next_time = client_.advance(read_monotonic_clock());
     next_time = std::min({next_time, view_change_time_, switch_time_});
   }
+  if (const auto refusal = core == nullptr ? client_.find_refusal() : std::nullopt) is_refused_ = refusal->is_full();
+  if (is_refused_) record_answer(now);
   loop_.set_timer(*this, std::max(next_time, now + 1ms));
 }
 
@@ -164,9 +169,10 @@ bool Spectator::poll_events(ViewerCore& core) {
   while (const std::optional<ViewerEvent> event = core.poll_event(now)) {
     checker_.check_event(now, *event);
     if (history_) history_->record_event(now, *event);
-    const bool is_answer = !event->frames.empty() || event->detail.cause == RefusalCause::kCpuFull;
-    if (is_answer && !std::exchange(has_answer_, true)) record_.answer_time.add_sample(now - join_time_);
+    if (event->type == ViewerEvent::Type::kStreamStatus) is_refused_ = event->reason == RefusalReason::kBandwidth;
     if (event->frames.empty()) continue;
+    is_refused_ = false;
+    record_answer(now);
     if (!instant_time_ && join_time_ >= plan_.burst_start_time) {
       record_.join_time.add_sample(now - join_time_);
       timings_["join"] = describe_wait(join_time_, now);
@@ -189,6 +195,13 @@ void Spectator::record_instant(TimePoint now) {
     timings_["gaps"].push_back(describe_wait(gap_start_time, gap_end_time));
   instant_time_ = now;
   instant_edge_url_ = edge_url_;
+}
+
+void Spectator::record_answer(TimePoint now) {
+  if (!answer_time_) record_.answer_time.add_sample(now - join_time_);
+  const TimePoint gap_start_time =
+      std::max(std::exchange(answer_time_, now).value_or(kDistantPast), plan_.window_start_time);
+  longest_unexplained_gap_ = std::max(longest_unexplained_gap_, std::min(now, plan_.window_end_time) - gap_start_time);
 }
 
 nlohmann::json Spectator::describe_wait(TimePoint start_time, TimePoint end_time) const {

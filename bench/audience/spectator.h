@@ -45,6 +45,8 @@ class Spectator final : BrowserHost, WebSocketListener, TimerHandler {
   // Returns whether the core has a message to send.
   bool poll_events(ViewerCore& core);
   void record_instant(TimePoint now);
+  // The spectator has an instant, or knows that a server is full.
+  void record_answer(TimePoint now);
   [[nodiscard]] nlohmann::json describe_wait(TimePoint start_time, TimePoint end_time) const;
 
   const LoadPlan& plan_;
@@ -67,7 +69,9 @@ class Spectator final : BrowserHost, WebSocketListener, TimerHandler {
   std::string instant_edge_url_;                // edge_url_ at instant_time_.
   std::optional<TimePoint> switch_start_time_;  // Until an instant has the new studio.
   nlohmann::json timings_;
-  bool has_answer_ = false;
+  std::optional<TimePoint> answer_time_;
+  Duration longest_unexplained_gap_{};  // Within the window.
+  bool is_refused_ = false;  // The newest status of a stream has the reason kBandwidth, and no instant has followed.
 };
 
 }  // namespace viewcast

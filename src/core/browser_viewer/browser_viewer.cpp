@@ -22,6 +22,7 @@ void append_acknowledgment(ByteVector& message, TimePoint now, uint32_t token) {
 }  // namespace
 
 void BrowserViewer::open_socket(TimePoint now, PeerId socket, bool is_standby) {
+  start_time_ = std::min(start_time_, now);
   sessions_[socket] = {.is_standby = is_standby};
   ByteVector message;
   append_record(message, RecordType::kVersions, kStreamVersions);
@@ -43,6 +44,7 @@ void BrowserViewer::close_socket(TimePoint now, PeerId socket) {
 }
 
 void BrowserViewer::discard_frames(TimePoint now) {
+  start_time_ = now;
   if (core_) core_->discard_frames(now);
   if (subscriber_) subscriber_->discard_messages();
 }
@@ -57,6 +59,8 @@ std::optional<std::string> BrowserViewer::receive_message(TimePoint now, PeerId 
     if (!record) return kMalformedMessageError;
     if (Error error = receive_record(now, socket, *record, bytes)) return error;
   }
+  if (Session& session = entry->second; session.hello && session.hello->is_edge)
+    sockets_.on_starvation(socket, session.starvation_meter.record_message(now));
   return std::nullopt;
 }
 
@@ -125,6 +129,8 @@ BrowserViewer::Error BrowserViewer::accept_server(TimePoint now, PeerId socket) 
     config_.wakeup_margin = kWakeupMargin;
     config_.has_early_capture_times = true;  // StreamHeader::clock_offset is a lower bound.
     core_ = std::make_unique<ViewerCore>(config_, std::move(ranker_), static_cast<GatewayChannel&>(*this));
+    // A previous viewer of this application has ended before this one began to dial.
+    core_->discard_frames(start_time_);
     core_->request_layout();
     subscriber_ = std::make_unique<DataSubscriber>(config_.site, static_cast<GatewayChannel&>(*this));
   }
@@ -164,6 +170,11 @@ BrowserViewer::Error BrowserViewer::receive_clock(TimePoint now, PeerId socket, 
 }
 
 void BrowserViewer::receive_control(TimePoint now, PeerId socket, Topic topic, ByteSpan value) {
+  Session& session = sessions_.at(socket);
+  if (topic == Topic::kViewStatus && session.hello.value().is_edge) {
+    session.starvation_meter.record_status(decode_message<ViewStatus>(value).value_or(ViewStatus{}),
+                                           make_site_id(session.hello->site_name));
+  }
   core_->receive_message(now, socket, topic, value);
   subscriber_->receive_message(now, socket, topic, value);
 }
@@ -176,7 +187,9 @@ BrowserViewer::Error BrowserViewer::receive_frame(TimePoint now, PeerId socket, 
     return "the server sent a malformed frame header";
   FrameInfo& info = header->info;
   info.size = static_cast<uint32_t>(parts->second.size());
-  info.capture_time += sessions_.at(socket).clock_offset;
+  Session& session = sessions_.at(socket);
+  info.capture_time += session.clock_offset;
+  if (now < info.capture_time + core_->get_deadline()) session.starvation_meter.record_timely_frame(now);
   info.sender_stamp.clock_id = static_cast<uint32_t>(socket);
   core_->receive_frame(now, info, parts->second, std::move(owner));
   return std::nullopt;
@@ -204,6 +217,7 @@ BrowserViewer::Error BrowserViewer::receive_packet(TimePoint now, PeerId socket,
 }
 
 TimePoint BrowserViewer::advance(TimePoint now) {
+  start_time_ = std::min(start_time_, now);
   if (!core_) return kNever;
   const TimePoint timer_time = core_->advance(now);
   const TimePoint repair_time =

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "core/browser_viewer/starvation_meter.h"
 #include "core/viewer/data_subscriber.h"
 #include "core/viewer/viewer_core.h"
 #include "core/wire/stream_messages.h"
@@ -18,6 +19,8 @@ class BrowserSockets {
   // The edge asks the viewer to connect to another one, and then to close this socket.
   virtual void on_move_request(PeerId /*socket*/, const StreamHello& /*hello*/) {}
   virtual void on_parent_state(PeerId /*socket*/, bool /*has_parent*/) {}
+  // After each message of an edge, with the result of StarvationMeter.
+  virtual void on_starvation(PeerId /*socket*/, Duration /*starvation*/) {}
   // The server has refused or ended the session, and receive_message returns the reason's text. `hello` is the
   // server's, for which on_hello is not called after a refusal.
   virtual void on_end(PeerId /*socket*/, const StreamHello& /*hello*/, SessionEndReason /*reason*/,
@@ -57,6 +60,7 @@ class BrowserViewer final : GatewayChannel {
     TimePoint last_receive_time;
     Duration clock_offset{};
     Duration retry_delay{};
+    StarvationMeter starvation_meter;
     std::optional<uint32_t> clock_id;
     std::shared_ptr<ByteVector> partial_record;
     std::map<Topic, ByteVector> sent_states;
@@ -83,6 +87,7 @@ class BrowserViewer final : GatewayChannel {
   std::unique_ptr<ViewerCore> core_;
   std::unique_ptr<DataSubscriber> subscriber_;
   bool uses_tracks_ = false;
+  TimePoint start_time_ = kNever;  // Of the first call with a time, or of the newest discard_frames.
   std::map<PeerId, Session> sessions_;
 };
 

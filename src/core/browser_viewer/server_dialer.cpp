@@ -37,6 +37,10 @@ constexpr size_t kMaxAttemptCount = 4;
 constexpr Duration kHandoverTime = 1s;
 // The edges below one origin lose and regain their parents less than this far apart.
 constexpr Duration kMinAdvantageDuration = 500ms;
+// Longer than a takeover at a studio, and than the time until its failure is stated.
+constexpr Duration kMeanStarvationLimit = 1500ms;
+constexpr size_t kMaxStarvationDoublingCount = 5;
+constexpr Duration kStarvedMoveMemory = 120s;
 // Trials are spread over this time, so that they do not add to a burst of joins.
 constexpr Duration kMinTrialDelay = 1s;
 constexpr Duration kMaxTrialDelay = 6s;
@@ -120,6 +124,7 @@ void ServerDialer::record_hello(TimePoint now, PeerId socket, const StreamHello&
   Connection& connection = get_connection(socket);
   connection.answer_time = now;
   connection.handshake_time = now - connection.dial_time;
+  connection.starvation_limit = apply_jitter(random_, kMeanStarvationLimit);
   connection.site_name = hello.site_name;
   connection.server_index = hello.server_index;
   servers_[connection.server].retry_delay = {};
@@ -173,7 +178,8 @@ void ServerDialer::delay_retry(TimePoint now, Server& server) {
 void ServerDialer::record_failure(TimePoint now, PeerId socket, std::string error) {
   const Connection& connection = get_connection(socket);
   Server& server = servers_[connection.server];
-  server.refusal = connection.refusal;
+  const bool is_timeout = now >= connection.timeout_time && !connection.refusal;
+  if (std::exchange(server.has_timed_out, is_timeout) || !is_timeout) server.refusal = connection.refusal;
   server.last_error = std::move(error);
   delay_retry(now, server);
   close_connection(now, socket);
@@ -329,11 +335,17 @@ void ServerDialer::conclude_trial(TimePoint now) {
   if (standby != nullptr) close_connection(now, standby->socket);
 }
 
-TimePoint ServerDialer::leave_parentless_edge(TimePoint now, const Connection& current) {
+TimePoint ServerDialer::leave_worse_edge(TimePoint now, const Connection& current) {
   Connection* standby = find_connection(Phase::kStandby);
-  if (current.has_parent || standby == nullptr || !standby->has_parent) return kNever;
+  if (now > starved_move_time_ + kStarvedMoveMemory) starved_move_count_ = 0;
+  const bool is_starved = current.starvation > current.starvation_limit * (1 << starved_move_count_);
+  if ((current.has_parent && !is_starved) || standby == nullptr || !standby->has_parent) return kNever;
   const TimePoint move_time = std::max(current.parent_change_time, standby->parent_change_time) + kMinAdvantageDuration;
   if (now < move_time) return move_time;
+  if (current.has_parent) {
+    starved_move_time_ = now;
+    starved_move_count_ = std::min(starved_move_count_ + 1, kMaxStarvationDoublingCount);
+  }
   // If the standby refuses the view or stays silent, the current edge is the newest healthy one again.
   standby->phase = Phase::kAccepted;
   standby->answer_time = now;
@@ -381,7 +393,7 @@ TimePoint ServerDialer::dial_edges(TimePoint now) {
                              now < other.timeout_time - kSilenceTimeout + kEdgeSilenceTimeout;
     if (!is_handover) close_connection(now, other.socket);
   }
-  const TimePoint move_time = leave_parentless_edge(now, current);
+  const TimePoint move_time = leave_worse_edge(now, current);
   return std::min({current.timeout_time - kSilenceTimeout + kEdgeSilenceTimeout, move_time, start_trial(now, current)});
 }
 

@@ -10,10 +10,12 @@
 // one.
 //
 // An edge that has lost its parent keeps its viewers, since the other edges have often lost the same origin. The dialer
-// leaves it only for a standby that has a parent, and meanwhile searches for such a standby with trials.
+// leaves it only for a standby that has a parent, and meanwhile searches for such a standby with trials. It also moves
+// to that standby from an edge that starves the viewer. The viewer's own line may be the cause, so each such move
+// doubles the starvation that the next one requires.
 //
 // A server that refuses the viewer states when to retry, which is later for a larger crowd. Its refusal stands until
-// the next attempt there has ended.
+// the next attempt there has ended. An overloaded server answers retries last, so it also outlasts one timeout.
 //
 //   kDialing ---------------------------------> kAccepted --> kLeaving
 //   kOnTrial --> kStandby --> kActivating --------^
@@ -82,6 +84,7 @@ class ServerDialer {
   void record_hello(TimePoint now, PeerId socket, const StreamHello& hello);
   void record_move_request(TimePoint now, PeerId socket, const StreamHello& hello);
   void record_parent_state(TimePoint now, PeerId socket, bool has_parent);
+  void record_starvation(PeerId socket, Duration starvation) { get_connection(socket).starvation = starvation; }
   // The server is full, or has ended the session. `retry_delay` is 0 if it has stated none. Call record_failure next.
   void record_refusal(PeerId socket, const StreamHello& hello, SessionEndReason reason, Duration retry_delay);
   void record_failure(TimePoint now, PeerId socket, std::string error);
@@ -107,6 +110,7 @@ class ServerDialer {
     TimePoint retry_time = kDistantPast;
     Duration retry_delay{};
     std::optional<DialRefusal> refusal;  // Of the newest attempt that has ended.
+    bool has_timed_out = false;          // An attempt since that refusal.
     bool is_listed = false;              // A hello has named this URL for one server only, so it is no load balancer's.
     bool was_dialed = false;
   };
@@ -123,6 +127,8 @@ class ServerDialer {
     TimePoint timeout_time;  // Of the silence since the newest message.
     bool has_parent = true;
     TimePoint parent_change_time = kDistantPast;
+    Duration starvation{};
+    Duration starvation_limit{};  // For the first move. It is random, so that an edge's viewers leave one by one.
     std::optional<DialRefusal> refusal;
 
     [[nodiscard]] bool is_accepted() const { return phase >= Phase::kAccepted; }
@@ -140,8 +146,8 @@ class ServerDialer {
   TimePoint replace_edge(TimePoint now);
   // Moves to the trial that has had its hello, keeps it as the standby or closes it.
   void conclude_trial(TimePoint now);
-  // Moves to the standby once only that has had a parent for kMinAdvantageDuration. Returns the time of the next call.
-  TimePoint leave_parentless_edge(TimePoint now, const Connection& current);
+  // Moves to the standby if that is better off. Returns the time of the next call.
+  TimePoint leave_worse_edge(TimePoint now, const Connection& current);
   // Returns the time of the next trial.
   TimePoint start_trial(TimePoint now, const Connection& current);
   Connection* find_connection(Phase phase);
@@ -162,6 +168,8 @@ class ServerDialer {
   TimePoint due_time_ = kNever;     // As advance last returned it.
   TimePoint active_time_ = kNever;  // When a gateway was last active, or the first one answered.
   TimePoint trial_time_ = kNever;
+  TimePoint starved_move_time_ = kDistantPast;  // Of the newest move for starvation.
+  size_t starved_move_count_ = 0;
   size_t trial_count_ = 0;
   size_t recent_trial_count_ = 0;  // Since a standby last stayed connected for long.
   size_t edge_count_ = 0;          // As the newest hello lists them.

@@ -113,7 +113,8 @@ void NativeViewers::update_viewer(TimePoint now, PeerId peer, Viewer& viewer) {
     const PathStatus path = transport_.get_path_status(peer);
     last_hop_.set_path_capacity(now, peer, path.capacity / path.wire_overhead);
   }
-  const bool is_available = is_available_ && (is_served || !last_hop_.find_refusal());
+  const bool is_heard = now <= transport_.get_last_receive_time(peer) + (is_served ? kOfferTimeout : kPauseTimeout);
+  const bool is_available = is_available_ && is_heard && (is_served || !last_hop_.find_refusal());
   if (std::exchange(viewer.sent_availability, is_available) != is_available)
     transport_.set_state(now, peer, Topic::kEdgeOffer, encode_message(EdgeOffer{.is_available = is_available}));
 }

@@ -13,6 +13,8 @@ namespace {
 
 // A starting edge waits this long for the first origin, so that it does not load a studio for nothing.
 constexpr Duration kStartTimeout = 1s;
+// A parent answers a selection within this time, beyond the round trip.
+constexpr Duration kOfferDelay = 30ms;
 // A parent sends each frame to its children in turn, and its failure affects them all. So each sibling counts like this
 // much of a round trip.
 constexpr Duration kSiblingCost = 5ms;
@@ -21,6 +23,8 @@ constexpr Duration kSiblingCost = 5ms;
 constexpr Duration kMinCostGain = kSiblingCost * 3 / 2;
 // Siblings see the same gain. Each adds a random part of this to kHoldTime, and so sees the earlier ones' moves.
 constexpr Duration kMaxMoveSpread = 4s;
+// While frames are late, waiting costs the viewers more than a needless move does.
+constexpr int kLateHoldDivisor = 8;
 // Each second with late frames counts against the parent like 25 ms of a round trip. The limit keeps an edge from a
 // distant parent if the frames are late everywhere.
 constexpr double kLatenessCostRatio = 0.025;
@@ -95,7 +99,7 @@ bool ParentSelector::is_configured(PeerId peer) const {
          });
 }
 
-PeerId ParentSelector::find_usable_peer(TimePoint now, Candidate& candidate) const {
+PeerId ParentSelector::find_usable_peer(TimePoint now, const CandidateId& id, Candidate& candidate) const {
   candidate.gateways.select_gateway(now, [this](PeerId peer) {
     return peers_.at(peer).is_configured ? transport_.get_last_receive_time(peer) : kDistantPast;
   });
@@ -104,8 +108,14 @@ PeerId ParentSelector::find_usable_peer(TimePoint now, Candidate& candidate) con
   const Identity& identity = peers_.at(active->peer).identity;
   const EdgeOffer& offer = peers_.at(active->peer).offer;
   if (identity.role == Role::kEdge && now > active->last_receive_time + kEdgeTimeout) return PeerId::kNone;
-  const bool is_usable =
-      offer.is_available && offer.path.size() < kMaxEdgeDepth && std::ranges::count(offer.path, own_id_) == 0;
+  // An offer without a slot may precede the parent's answer to this edge's selection. Edges that acted on such offers
+  // would take a contested slot from each other without end.
+  const auto is_answer_pending = [&] {
+    return id == selected_id_ && is_valid_name(offer.origin_name) &&
+           now < change_time_ + transport_.get_path_status(active->peer).round_trip_time + kOfferDelay;
+  };
+  const bool is_usable = (offer.is_available || is_answer_pending()) && offer.path.size() < kMaxEdgeDepth &&
+                         std::ranges::count(offer.path, own_id_) == 0;
   return is_usable ? active->peer : PeerId::kNone;
 }
 
@@ -137,7 +147,7 @@ ParentSelector::Rank ParentSelector::get_rank(PeerId peer) const {
 bool ParentSelector::select_parent(TimePoint now, bool has_late_frames) {
   update_lateness(now, has_late_frames);
   const auto previous_state = std::tuple(active_peer_, selected_id_, retiring_id_);
-  if (now >= retirement_time_) retiring_id_.reset();
+  if (now >= change_time_ + kOverlapTime) retiring_id_.reset();
   bool has_new_peer = false;
   for (auto& [peer, entry] : peers_) {
     if (!entry.is_configured && is_configured(peer)) entry.is_configured = has_new_peer = true;
@@ -151,7 +161,7 @@ bool ParentSelector::select_parent(TimePoint now, bool has_late_frames) {
   };
   std::vector<Choice> choices;
   for (auto& [id, candidate] : candidates_) {
-    const PeerId peer = find_usable_peer(now, candidate);
+    const PeerId peer = find_usable_peer(now, id, candidate);
     if (peer == PeerId::kNone) continue;
     choices.push_back({id, peer, get_rank(peer), compute_cost(candidate, peer), candidate.tie_break});
   }
@@ -163,16 +173,18 @@ bool ParentSelector::select_parent(TimePoint now, bool has_late_frames) {
         best != choices.end() && change_count_ == 0 && best->rank.origin_index > 0 && now < start_time_ + kStartTimeout;
     if (!is_early) current = best;
   } else {
-    if (best->rank < current->rank) {
-      move_time_ = std::min(move_time_, now + kHoldTime);
-    } else if (best->cost + kMinCostGain > current->cost) {
-      move_time_ = kNever;
-    } else if (move_time_ == kNever) {
-      move_time_ = now + kHoldTime + from_seconds(to_seconds(kMaxMoveSpread) * random_.draw_uniform());
+    const bool has_better_rank = best->rank < current->rank;
+    if (!has_better_rank && best->cost + kMinCostGain > current->cost) {
+      advantage_time_ = kNever;
+    } else if (advantage_time_ == kNever) {
+      advantage_time_ = now;
+      move_spread_share_ = has_better_rank ? 0 : random_.draw_uniform();
     }
+    const Duration hold_time = kHoldTime + from_seconds(to_seconds(kMaxMoveSpread) * move_spread_share_);
+    const TimePoint move_time = advantage_time_ + (hold_time / (has_late_frames ? kLateHoldDivisor : 1));
     const bool is_urgent = std::pair(best->rank.is_origin_isolated, best->rank.is_draining) <
                            std::pair(current->rank.is_origin_isolated, current->rank.is_draining);
-    if (is_urgent || now >= move_time_) current = best;
+    if (is_urgent || now >= move_time) current = best;
   }
   const bool has_parent = current != choices.end();
   change_parent(now, has_parent ? std::optional(current->id) : std::nullopt);
@@ -185,9 +197,9 @@ void ParentSelector::change_parent(TimePoint now, std::optional<CandidateId> id)
   if (id == selected_id_) return;
   // Without a new parent there is no overlap: the demand would hold a slot that another edge can use.
   retiring_id_ = id ? selected_id_ : std::nullopt;
-  retirement_time_ = now + kOverlapTime;
+  change_time_ = now;
   selected_id_ = id;
-  move_time_ = kNever;
+  advantage_time_ = kNever;
   if (id) ++change_count_;
 }
 

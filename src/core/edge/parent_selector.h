@@ -6,8 +6,8 @@
 // The best candidate has an origin that receives from other sites, then no draining edge in its path, then the origin
 // that is first in the configuration, then the least depth, then the least cost: the round trip, plus terms for the
 // other edges that it feeds and for its recent late frames. A parent that fails, is isolated or drains is replaced at
-// once. Any other is replaced only by one that has been better for kHoldTime. The old parent keeps feeding for
-// kOverlapTime.
+// once. Any other is replaced only by one that has been better for kHoldTime, or for an eighth of that while frames are
+// late. The old parent keeps feeding for kOverlapTime.
 #pragma once
 
 #include <map>
@@ -83,7 +83,7 @@ class ParentSelector {
   [[nodiscard]] std::optional<size_t> find_site_index(SiteId site) const;
   [[nodiscard]] bool is_configured(PeerId peer) const;
   // PeerId::kNone unless the candidate can feed this edge now.
-  PeerId find_usable_peer(TimePoint now, Candidate& candidate) const;
+  PeerId find_usable_peer(TimePoint now, const CandidateId& id, Candidate& candidate) const;
   void update_lateness(TimePoint now, bool has_late_frames);
   [[nodiscard]] Duration compute_cost(const Candidate& candidate, PeerId peer) const;
   [[nodiscard]] Rank get_rank(PeerId peer) const;
@@ -99,9 +99,10 @@ class ParentSelector {
   std::optional<CandidateId> retiring_id_;
   PeerId active_peer_ = PeerId::kNone;
   TimePoint start_time_ = kNever;
-  TimePoint lateness_time_ = kNever;  // Of the last update_lateness.
-  TimePoint retirement_time_ = kNever;
-  TimePoint move_time_ = kNever;  // kNever unless a candidate is better than the parent.
+  TimePoint lateness_time_ = kNever;      // Of the last update_lateness.
+  TimePoint change_time_ = kDistantPast;  // Of selected_id_.
+  TimePoint advantage_time_ = kNever;     // Since when a candidate has been better than the parent.
+  double move_spread_share_ = 0;          // Random in [0, 1), drawn at advantage_time_.
   size_t standby_count_ = 0;
   uint64_t change_count_ = 0;
 };

@@ -121,7 +121,8 @@ bool EdgeFeed::update_children(TimePoint now, const FeedState& state) {
     if (has_new_demand_) transport_.set_probing(peer, is_fed(peer));
     if (has_new_demand_ && !is_fed(peer)) release_streams(peer, child);
     EdgeOffer offer = state.offer;
-    offer.is_available &= child.has_slot || has_free_slot(child);
+    offer.is_available &=
+        (child.has_slot || has_free_slot(child)) && now <= transport_.get_last_receive_time(peer) + kOfferTimeout;
     offer.sibling_count = static_cast<uint16_t>(slot_counts[0] + slot_counts[1] - (child.has_slot ? 1 : 0));
     if (offer == child.sent_offer) continue;
     transport_.set_state(now, peer, Topic::kEdgeOffer, encode_message(offer));

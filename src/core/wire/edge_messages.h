@@ -15,12 +15,15 @@ inline constexpr size_t kMaxEdgeStreamCount = 1024;
 inline constexpr Duration kMaxAudienceDeadline = 10s;
 inline constexpr float kMaxAudienceWeight = 1e7;
 
-// The longest silence of an edge toward another edge, a gateway or a viewer that has selected it.
+// The longest silence of an edge toward another edge or a gateway, and between it and a viewer that has selected it.
 inline constexpr Duration kEdgeHeartbeatInterval = 80ms;
 // The same toward any other viewer.
 inline constexpr Duration kStandbyEdgeHeartbeatInterval = 250ms;
 // An edge that is silent for this long has failed.
 inline constexpr Duration kEdgeTimeout = 300ms;
+// A parent or an edge withdraws its offer to a child or a served viewer that is silent for this long. After a one-way
+// cut, that peer still gets heartbeats, and would wait for frames that no longer come.
+inline constexpr Duration kOfferTimeout = 450ms;
 
 struct EdgeId {
   SiteId site = SiteId::kNone;

@@ -10,6 +10,7 @@
 #include "sdk/client/gateway_resolver.h"
 
 #include "core/wire/codec.h"
+#include "core/wire/edge_messages.h"
 
 namespace viewcast {
 namespace {
@@ -62,7 +63,12 @@ TimePoint ClientEndpoint::advance(TimePoint now) {
     get_identity().role == Role::kViewer ? leave_gateways(now) : air_follower_.report_closure(now);
   has_unhandled_input_ = false;
   TransportChannel channel(transport_);
+  const PeerId previous_edge = edge_selector_.get_selected_edge();
   const TimePoint edge_time = edge_selector_.advance(now, channel);
+  if (const PeerId edge = edge_selector_.get_selected_edge(); edge != previous_edge) {
+    transport_.set_heartbeat_interval(previous_edge, kClientHeartbeatInterval);
+    transport_.set_heartbeat_interval(edge, kEdgeHeartbeatInterval);
+  }
   const TimePoint client_time = advance_client(now);
   const TimePoint transport_time = transport_.advance(now);
   return has_unhandled_input_ ? now + 1us : std::min({dial_time, edge_time, client_time, transport_time});

@@ -14,6 +14,17 @@ void stop_site(Scenario& scenario, size_t site_index, double time_s, std::option
     scenario.events.push_back({time_s, duration_s, GatewayFault{site_index, index}});
 }
 
+// Raises the delay from the relay to the edge site to 450 ms, between 6.4 and 8 s.
+void delay_link_in_steps(Scenario& scenario) {
+  for (int step = 1; step <= 5; ++step) {
+    scenario.events.push_back(
+        {.time_s = 6.0 + (0.4 * step),
+         .action = scenario::SetLink{{kRelayIndex, kEdgeSiteIndex},
+                                     make_link_change(&scenario::LinkSettings::delay_ms, 90.0 * step),
+                                     /*is_one_way=*/true}});
+  }
+}
+
 class EdgeProcessFault : public testing::TestWithParam<Signal> {};
 
 TEST_P(EdgeProcessFault, SpectatorsMoveToAnotherEdge) {
@@ -124,6 +135,57 @@ TEST(EdgeFailover, AnEdgeThatReceivesNothingReleasesAStudiosOnlySlot) {
   EXPECT_EQ(run.count_missed_frames(6s, 7s), 0);
 }
 
+TEST(EdgeFailover, AnEdgeLeavesAParentThatNoLongerReceivesItsPackets) {
+  Scenario scenario = make_show_scenario(1);
+  scenario.links.push_back({{0, kEdgeSiteIndex}, {.mbps = 100, .delay_ms = 30}});
+  scenario.events.push_back(
+      {.time_s = 4, .action = scenario::Partition{.sides = {{{kEdgeSiteIndex}, {kRelayIndex}}}, .is_one_way = true}});
+  AudienceRun run(scenario);
+  EXPECT_LT(run.finish_audience_run().audience_scores->blank_ms.max, 1000);
+  EXPECT_EQ(run.get_edge_status(kEdgeSiteIndex, 0).origin_site_name, "a");
+}
+
+TEST(EdgeFailover, EdgesThatRequestAStudiosOnlySlotTogetherSettleAtOnce) {
+  for (const double cut_duration_s : {1.0, 1.13, 2.076, 2.31}) {
+    Scenario scenario = scenario::make_mesh_scenario(2);
+    const size_t site_index = add_edge_site(scenario, "eu", 3, {0}, 45);
+    add_spectator(scenario, site_index, {"a/1"});
+    scenario.events.push_back({2, cut_duration_s, scenario::Partition{{{{0}, {site_index}}}}});
+    AudienceRun run(scenario);
+    run.simulation.run_until(7s);
+    for (int index = 0; index < 3; ++index)
+      EXPECT_LT(run.get_edge_status(site_index, index).parent_change_count, 10) << cut_duration_s;
+  }
+}
+
+TEST(EdgeFailover, ASpectatorLeavesAnEdgeThatNoLongerReceivesItsPackets) {
+  Scenario scenario = make_show_scenario();
+  scenario.events.push_back({.time_s = 4,
+                             .action = scenario::CutGateway{kEdgeSiteIndex, 0, scenario::CutGateway::Peers::kViewers,
+                                                            scenario::CutGateway::Direction::kIncoming}});
+  AudienceRun run(scenario);
+  run.simulation.run_until(3900ms);
+  ASSERT_GT(run.get_edge_status(kEdgeSiteIndex, 0).native_viewers.session_count, 0);
+  EXPECT_LT(run.finish_audience_run().audience_scores->blank_ms.max, 1000);
+  EXPECT_EQ(run.get_edge_status(kEdgeSiteIndex, 1).native_viewers.session_count, 6);
+}
+
+TEST(EdgeFailover, AnEdgeLeavesAParentWithin2SOfItsFirstLateFrames) {
+  Scenario scenario = make_show_scenario(1);
+  scenario.duration_s = 12;
+  scenario.viewers.resize(2);
+  const size_t other_index = add_edge_site(scenario, "us", 1, {kRelayIndex});
+  const size_t leaf_index = add_edge_site(scenario, "leaf", 1, {kEdgeSiteIndex}, 5);
+  scenario.links.push_back({{other_index, leaf_index}, {.mbps = 200, .delay_ms = 10}});
+  add_spectator(scenario, leaf_index, {"a/1", "b/2"});
+  delay_link_in_steps(scenario);
+  AudienceRun run(scenario);
+  run.simulation.run_until(7500ms);
+  ASSERT_EQ(run.get_edge_status(leaf_index, 0).parent_name, "edge eu/0");
+  run.simulation.run_until(10s);
+  EXPECT_EQ(run.get_edge_status(leaf_index, 0).parent_name, "edge us/0");
+}
+
 TEST(EdgeFailover, EdgesSpreadOverEqualParentsWithoutLosingAFrame) {
   Scenario scenario = make_show_scenario();
   scenario.duration_s = 16;
@@ -165,13 +227,7 @@ TEST(EdgeFailover, AnEdgeLeavesAParentThatAnswersPromptlyButWhoseFramesAreLate) 
   const size_t leaf_index = add_edge_site(scenario, "leaf", 1, {kEdgeSiteIndex}, 5);
   scenario.links.push_back({{far_index, leaf_index}, {.mbps = 200, .delay_ms = 20}});
   add_spectator(scenario, leaf_index, {"a/1", "b/2"});
-  for (int step = 1; step <= 5; ++step) {
-    scenario.events.push_back(
-        {.time_s = 6.0 + (0.4 * step),
-         .action = scenario::SetLink{{kRelayIndex, kEdgeSiteIndex},
-                                     make_link_change(&scenario::LinkSettings::delay_ms, 90.0 * step),
-                                     /*is_one_way=*/true}});
-  }
+  delay_link_in_steps(scenario);
   AudienceRun run(scenario);
   run.simulation.run_until(8500ms);
   ASSERT_EQ(run.get_edge_status(leaf_index, 0).parent_name, "edge eu/0");

@@ -32,7 +32,7 @@ class TestBrowser final : BrowserHost {
     if (core != nullptr && !std::exchange(has_view_, true))
       std::ignore = core->set_ranking(now, std::vector<std::string>{"nyc/0"});
     while (const auto event = core == nullptr ? std::nullopt : core->poll_event(now)) {
-      if (!event->frames.empty()) instant_time = now;
+      if (!event->frames.empty()) std::tie(instant_time, capture_time) = std::pair(now, event->frames[0].capture_time);
       if (event->type == ViewerEvent::Type::kStreamStatus) statuses.emplace_back(event->reason, event->detail.cause);
     }
     due_time_ = client.advance(now);
@@ -47,7 +47,8 @@ class TestBrowser final : BrowserHost {
   }
 
   BrowserClient client;
-  TimePoint instant_time = kDistantPast;
+  TimePoint instant_time = kDistantPast;  // Of the newest instant.
+  TimePoint capture_time = kDistantPast;
   std::vector<std::pair<RefusalReason, RefusalCause>> statuses;
 
  private:
@@ -177,6 +178,58 @@ TEST_F(BrowserClientTest, FindsTheOnlyEdgeWithAParent) {
   set_parent_state(1, false);
   run_for(8s);
   EXPECT_THAT(list_edges(), testing::Each(ElementsAre(2)));
+}
+
+TEST_F(BrowserClientTest, LeavesAnEdgeThatAnswersPromptlyButWhoseFramesAreLate) {
+  start_audience(2, 10);
+  run_for(20s);
+  edges_[0].show->options.cameras[0].delay = 680ms;
+  run_for(3s);
+  for (const auto& browser : browsers_) EXPECT_GT(browser->instant_time, get_time() - 200ms);
+  run_for(1s);
+  EXPECT_THAT(list_edges(), testing::Each(ElementsAre(1)));
+}
+
+TEST_F(BrowserClientTest, StaysThroughShortGapsAndWhileTheCauseIsUpstream) {
+  start_audience(2, 10);
+  run_for(20s);
+  const size_t connection_count = count_connections();
+  for (const TestEdge& edge : edges_) edge.show->options.cameras[0].delay = 680ms;
+  run_for(900ms);
+  for (const TestEdge& edge : edges_) {
+    StreamStatus status = edge.show->make_status(0);
+    status.state = status.layers[0].state = status.layers[1].state = StreamState::kUnreachable;
+    status.detail = RefusalDetail::make_site_down(kSite);
+    edge.show->send_input(UpstreamStatuses{.streams = {status}});
+  }
+  run_for(20s);
+  EXPECT_EQ(count_connections(), connection_count);
+}
+
+TEST_F(BrowserClientTest, MovesEverMoreRarelyWhileNoEdgeDeliversInTime) {
+  start_audience(2, 10);
+  run_for(20s);
+  for (const TestEdge& edge : edges_) edge.show->options.cameras[0].delay = 680ms;
+  run_for(60s);
+  const size_t connection_count = count_connections();
+  run_for(60s);
+  EXPECT_LE(count_connections() - connection_count, 2 * browsers_.size());
+}
+
+TEST_F(BrowserClientTest, StartsWithACachedFrameButNotWithOneFromBeforeItsOwnStart) {
+  start_audience(1, 0);
+  edges_[0].show->options.cameras[0].delay = 220ms;
+  run_for(1s);
+  for (const Duration handshake_time : {0ms, 400ms}) {
+    const TimePoint start_time = get_time();
+    const TestBrowser& browser = *browsers_.emplace_back(std::make_unique<TestBrowser>(edges_, browsers_.size()));
+    edges_[0].is_silent = true;
+    run_for(handshake_time);
+    edges_[0].is_silent = false;
+    while (browser.instant_time == kDistantPast && get_time() < start_time + 1s) run_for(10ms);
+    EXPECT_GT(browser.capture_time, start_time);
+    EXPECT_LE(browser.instant_time, std::max(start_time + 330ms, start_time + handshake_time + 50ms));
+  }
 }
 
 TEST_F(BrowserClientTest, ACrowdOfRefusedBrowsersRetriesAtTheEdgesRateAndEntersOnceThereIsRoom) {

@@ -8,6 +8,7 @@ import { listServerUrls, saveServerUrls } from "./server_urls.js";
 import type { WorkerReport, WorkerRequest } from "./viewer_worker.js";
 
 const RESTART_DELAY_MS = 2000;
+const MAX_REJECTION_LIFETIME_MS = 16_000;
 
 export interface ConnectionListener {
   /** A track message's capture time is on the page's clock. */
@@ -34,6 +35,8 @@ export class Connection {
   /** Or replaced. The status then explains the page's state, so no access check is needed. */
   #isConnected = false;
   #hasOfflineCopy = false;
+  /** It stands for longer with each repetition, so that a refused crowd does not load the server with checks. */
+  #rejection: { access: Access; lifetimeMs: number; expiryTimeMs: number } | undefined;
   #viewerWorker!: Worker;
   #decodeWorker!: Worker;
   #restartTimer: ReturnType<typeof setTimeout> | undefined;
@@ -48,7 +51,15 @@ export class Connection {
   }
 
   async #checkAccess(): Promise<void> {
-    this.listener.onAccessCheck(this.#isConnected ? { state: "accepted" } : await checkAccess());
+    if (this.#rejection && !this.#isConnected && performance.now() < this.#rejection.expiryTimeMs) {
+      this.listener.onAccessCheck(this.#rejection.access);
+      return;
+    }
+    const access: Access = this.#isConnected ? { state: "accepted" } : await checkAccess();
+    const lifetimeMs = Math.min(2 * (this.#rejection?.lifetimeMs ?? 500), MAX_REJECTION_LIFETIME_MS);
+    const expiryTimeMs = performance.now() + lifetimeMs * (0.5 + Math.random());
+    this.#rejection = access.state === "rejected" ? { access, lifetimeMs, expiryTimeMs } : undefined;
+    this.listener.onAccessCheck(access);
   }
 
   // Only after connecting, so that on a slow link the copy comes from the browser's cache and delays nothing.

@@ -30,4 +30,4 @@ def check_recovery():
     return gap_s < 1.5, "a gap under 1.5 s", f"{gap_s} s"
 
 
-run_case(check_recovery, expected_failure="intermittent")
+run_case(check_recovery)
