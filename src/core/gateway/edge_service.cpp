@@ -19,6 +19,9 @@ constexpr Duration kJointRequestLifetime = 500ms;
 constexpr float kKeyframeWeight = 0.1F;
 // Longer than the heartbeat interval of an idle link.
 constexpr Duration kIsolationTimeout = 1500ms;
+// On an idle link, a heartbeat is acknowledged by the other site's next one. A site that gets no packet sends no
+// stream.
+constexpr Duration kAcknowledgmentTimeout = 3s;
 
 }  // namespace
 
@@ -110,7 +113,8 @@ std::vector<EdgeReceiverStatus> EdgeService::list_receivers(
 bool EdgeService::receives_other_site(TimePoint now) const {
   return std::ranges::any_of(context_.peers, [&](const auto& entry) {
     return entry.second.kind == PeerKind::kRemoteGateway &&
-           now < context_.transport.get_last_receive_time(entry.first) + kIsolationTimeout;
+           now < context_.transport.get_last_receive_time(entry.first) + kIsolationTimeout &&
+           now < context_.transport.get_acknowledged_send_time(entry.first) + kAcknowledgmentTimeout;
   });
 }
 

@@ -170,6 +170,19 @@ TEST(EdgeFailover, ASpectatorLeavesAnEdgeThatNoLongerReceivesItsPackets) {
   EXPECT_EQ(run.get_edge_status(kEdgeSiteIndex, 1).native_viewers.session_count, 6);
 }
 
+TEST(EdgeFailover, AnEdgeLeavesAnOriginWhosePacketsReachNoOtherSite) {
+  Scenario scenario = make_show_scenario(1);
+  scenario.duration_s = 12;
+  scenario.links.push_back({{0, kEdgeSiteIndex}, {.mbps = 100, .delay_ms = 30}});
+  scenario.events.push_back(
+      {.time_s = 4, .action = scenario::Partition{.sides = {{{kRelayIndex}, {0, 1}}}, .is_one_way = true}});
+  AudienceRun run(scenario);
+  run.simulation.run_until(7500ms);
+  EXPECT_EQ(run.get_edge_status(kEdgeSiteIndex, 0).origin_site_name, "a");
+  run.finish_audience_run();
+  EXPECT_EQ(run.count_missed_frames(9s, 11s), 0);
+}
+
 TEST(EdgeFailover, AnEdgeLeavesAParentWithin2SOfItsFirstLateFrames) {
   Scenario scenario = make_show_scenario(1);
   scenario.duration_s = 12;

@@ -29,4 +29,4 @@ def check_recovery():
     return gap_s < 4, "a gap under 4 s", f"{gap_s} s"
 
 
-run_case(check_recovery, expected_failure="intermittent")
+run_case(check_recovery)
