@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "core/privacy/access_control.h"
-#include "core/session/session_table.h"
 
 namespace viewcast {
 namespace {
@@ -12,8 +11,6 @@ namespace {
 // Updates follow new state after the first interval, and links, delays and timeouts after the second.
 constexpr Duration kMinUpdateInterval = 20ms;
 constexpr Duration kMaxUpdateInterval = 100ms;
-// The gateway at the other end of a new link has sent its current state by then.
-constexpr Duration kPredecessorTimeout = 2s;
 constexpr Duration kMaxCaptureLead = 100ms;
 // Between a late packet that is forwarded and the capture of the last forwarded one, whether late or not.
 constexpr Duration kLateSampleInterval = 250ms;
@@ -22,20 +19,6 @@ constexpr double kMaxDownlinkOverestimate = 4.0 / 3;
 // A longer run of lost packets is an outage, and no sign of a full downlink.
 constexpr uint64_t kMaxOverflowPacketCount = 8;
 constexpr size_t kMaxEpochCount = 4 * kMaxDataTrackCount;
-
-bool has_valid_names(std::span<const DataTrackId> tracks) {
-  return std::ranges::all_of(tracks, is_valid_name, &DataTrackId::name);
-}
-
-bool is_valid_pattern(const DataTrackId& pattern) {
-  return pattern.name == kDataWildcard || is_valid_name(pattern.name);
-}
-
-DataRouteMap make_route_map(std::span<const DataRoute> routes) {
-  DataRouteMap map;
-  for (const DataRoute& route : routes) map.emplace(route.descriptor.get_id(), route);
-  return map;
-}
 
 uint8_t count_preceding_packets(const ReplayWindow& window, uint64_t packet_number) {
   uint8_t count = 0;
@@ -59,7 +42,9 @@ DataTrackService::DataTrackService(GatewayContext& context, const NeighborTable&
       ended_router_(context.site),
       sender_(context, allocator_),
       repairs_(context, neighbors, publishers_, page_tracks_, epoch_table_, router_, ended_router_, sender_),
-      dancers_(context) {}
+      dancers_(context),
+      data_neighbors_(context, neighbors, directory, sender_),
+      subscribers_(context, router_, sender_, downlink_) {}
 
 void DataTrackService::receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes) {
   if (topic == Topic::kLayoutRequest) return dancers_.receive_layout_request(peer, bytes);
@@ -79,39 +64,10 @@ void DataTrackService::receive_message(TimePoint now, PeerId peer, Topic topic, 
 }
 
 bool DataTrackService::receive_state(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes) {
-  if (topic == Topic::kDataPublication) {
-    publishers_.receive_publication(peer, bytes);
-  } else if (topic == Topic::kDataRequest) {
-    const auto request = decode_message<DataRequest>(bytes);
-    if (!request || request->tracks.size() > kMaxDataTrackCount || !has_valid_names(request->tracks)) return false;
-    if (request->patterns.size() > kMaxDataTrackCount || !std::ranges::all_of(request->patterns, is_valid_pattern))
-      return false;
-    refused_tracks_[peer].clear();
-    for (const size_t index : request->refused_track_indices) {
-      if (index < request->tracks.size()) refused_tracks_[peer].insert(request->tracks[index]);
-    }
-    if (!subscribers_.contains(peer)) {
-      for (const DataTrackId& track : request->tracks) {
-        if (context_.access->is_permitted(peer, track))
-          downlink_.record_initial_request(now, track, refused_tracks_[peer].contains(track));
-      }
-    }
-    subscribers_[peer] = {request->tracks.begin(), request->tracks.end()};
-    patterns_[peer] = {request->patterns.begin(), request->patterns.end()};
-    apply_patterns(peer);
-  } else if (topic == Topic::kDataSubscriptions) {
-    auto message = decode_message<DataSubscriptions>(bytes);
-    if (!message || message->tracks.size() + message->backup_tracks.size() > kMaxDataTrackCount) return false;
-    if (!has_valid_names(message->tracks) || !has_valid_names(message->backup_tracks)) return false;
-    if (message->dual_route_tracks.size() > kMaxDataTrackCount || !has_valid_names(message->dual_route_tracks))
-      return false;
-    remote_gateways_[peer].subscriptions = std::move(message);
-  } else {
-    std::optional<DataCatalog> catalog = parse_data_catalog(bytes);
-    if (!catalog) return false;
-    remote_gateways_[peer].routes = make_route_map(catalog->routes);
-    remote_gateways_[peer].ended_routes = make_route_map(catalog->ended_routes);
-  }
+  if (topic == Topic::kDataRequest) return subscribers_.receive_request(now, peer, bytes);
+  if (topic == Topic::kDataSubscriptions) return data_neighbors_.receive_subscriptions(peer, bytes);
+  if (topic != Topic::kDataPublication) return data_neighbors_.receive_catalog(peer, bytes);
+  publishers_.receive_publication(peer, bytes);
   return true;
 }
 
@@ -131,23 +87,9 @@ void DataTrackService::remove_peer(PeerId peer) {
   dancers_.remove_peer(peer);
   repairs_.remove_peer(peer);
   commands_.remove_peer(peer);
-  remote_gateways_.erase(peer);
-  subscribers_.erase(peer);
-  patterns_.erase(peer);
-  refused_tracks_.erase(peer);
+  data_neighbors_.remove_peer(peer);
+  subscribers_.remove_peer(peer);
   sender_.remove_peer(peer);
-}
-
-void DataTrackService::apply_patterns(PeerId peer, const DataTrackId& track) {
-  std::set<DataTrackId>& tracks = subscribers_.at(peer);
-  if (tracks.size() < kMaxDataTrackCount && matches_data_pattern(patterns_.at(peer), track) &&
-      context_.access->is_permitted(peer, track)) {
-    tracks.insert(track);
-  }
-}
-
-void DataTrackService::apply_patterns(PeerId peer) {
-  for (const DataTrackId& track : std::views::keys(router_.get_selections())) apply_patterns(peer, track);
 }
 
 void DataTrackService::receive_packet(TimePoint now, PeerId peer, DataPacket packet) {
@@ -190,7 +132,7 @@ void DataTrackService::forward_packet(TimePoint now, DataPacket packet, bool is_
   packet.preceding_packet_count =
       count_preceding_packets(epochs_.at({packet.track, packet.epoch}).window, packet.packet_number);
   ByteVector bytes = encode_message(packet);
-  for (const auto& [subscriber, tracks] : subscribers_) {
+  for (const auto& [subscriber, tracks] : get_subscribers()) {
     if (context_.is_open_to_clients && tracks.contains(packet.track) && is_client_alive(now, context_, subscriber) &&
         !context_.access->is_outside(subscriber) && context_.access->may_send(subscriber, packet)) {
       transport.send_event(now, subscriber, Topic::kDataPacket, bytes);
@@ -236,7 +178,7 @@ bool DataTrackService::record_packet(TimePoint now, const DataPacket& packet) {
   if (!epochs_.contains(key)) {
     if (epochs_.size() == kMaxEpochCount) return false;
     // A sibling's packet may precede the track's admission here.
-    for (const PeerId peer : std::views::keys(patterns_)) apply_patterns(peer, packet.track);
+    subscribers_.apply_patterns(packet.track);
   }
   Epoch& epoch = epochs_[key];
   if (!epoch.window.is_acceptable(packet.packet_number)) return false;
@@ -270,13 +212,10 @@ TimePoint DataTrackService::advance(TimePoint now, TimePoint predecessor_time) {
 }
 
 void DataTrackService::update_tracks(TimePoint now) {
-  SiteSessions sessions;
+  const DataNeighborTable::SiteSessions sessions = data_neighbors_.update_sessions(now);
   siblings_.clear();
   for (const auto& [peer, entry] : context_.peers) {
     if (entry.kind == PeerKind::kSibling) siblings_.push_back(peer);
-    if (entry.kind != PeerKind::kRemoteGateway) continue;
-    sessions[entry.site].push_back(peer);
-    if (peer != neighbors_.get_link_peer(entry.site)) remote_gateways_[peer].unlinked_time = now;
   }
   const auto is_remote = [this](const auto& entry) { return entry.first.site != context_.site; };
   const size_t remote_track_count = std::ranges::count_if(router_.get_selections(), is_remote);
@@ -290,14 +229,14 @@ void DataTrackService::update_tracks(TimePoint now) {
   sender_.set_max_route_delay(get_max_route_delay());
   downlink_limit_.update_limit(now, downlink_meter_.get_rate(now) * kMaxDownlinkOverestimate,
                                context_.transport.get_site_seed().downlink_rate);
-  const std::vector<DataNeighbor> neighbors = list_neighbors(now, sessions);
+  const std::vector<DataNeighbor> neighbors = data_neighbors_.list_neighbors(now, sessions);
   router_.select_routes(local_routes.running_routes, neighbors, context_.config.deadline);
   std::vector<DataNeighbor> ended_neighbors = neighbors;
   for (DataNeighbor& neighbor : ended_neighbors) neighbor.routes = neighbor.ended_routes;
   ended_router_.select_routes(local_routes.ended_routes, ended_neighbors, context_.config.deadline);
-  for (const PeerId peer : std::views::keys(patterns_)) apply_patterns(peer);
+  subscribers_.apply_patterns();
   allocator_.allocate_copies(now, sender_.get_uplink_share(), router_.get_selections(), neighbors);
-  allocator_.allocate_viewer_copies(list_outside_requests(now));
+  allocator_.allocate_viewer_copies(subscribers_.list_outside_requests(now));
   // A packet overtakes the frames in this process, and not those that pacing has queued in the network.
   context_.transport.set_low_latency(
       std::ranges::any_of(std::views::keys(router_.get_selections()), [this](const DataTrackId& track) {
@@ -312,19 +251,21 @@ void DataTrackService::update_tracks(TimePoint now) {
     // A closed gateway forwards no packet, so it offers no relayed route.
     if (!context_.is_open_to_clients)
       catalog.erase_tracks_if([this](const DataTrackId& track) { return track.site != context_.site; });
-    send_remote_state(now, peers, Topic::kDataRoutes, encode_message(catalog),
-                      catalog.routes.empty() && catalog.ended_routes.empty());
+    data_neighbors_.send_state(now, peers, Topic::kDataRoutes, encode_message(catalog),
+                               catalog.routes.empty() && catalog.ended_routes.empty());
     const DataSubscriptions& message = subscriptions[site];
-    send_remote_state(now, peers, Topic::kDataSubscriptions, encode_message(message),
-                      message.tracks.empty() && message.backup_tracks.empty());
+    data_neighbors_.send_state(now, peers, Topic::kDataSubscriptions, encode_message(message),
+                               message.tracks.empty() && message.backup_tracks.empty());
   }
   sender_.update_rates(now);
-  if (!context_.is_serving() || !context_.is_open_to_clients) return;
+  if (context_.is_serving() && context_.is_open_to_clients && !get_subscribers().empty()) send_catalogs(now, sessions);
+}
+
+void DataTrackService::send_catalogs(TimePoint now, const DataNeighborTable::SiteSessions& sessions) {
   const DataCatalog whole_catalog = make_catalog(context_.site);
-  if (subscribers_.empty()) return;
-  const std::map<SiteId, std::string> unreachable_sites = list_unreachable_sites();
+  const std::map<SiteId, std::string> unreachable_sites = data_neighbors_.list_unreachable_sites(router_);
   const auto is_silent = [&](PeerId peer) { return context_.failure_detector.is_silent(now, peer, kMinSiteSilence); };
-  for (const auto& [peer, tracks] : subscribers_) {
+  for (const auto& [peer, tracks] : get_subscribers()) {
     DataCatalog catalog = whole_catalog;
     for (const auto& [site, name] : unreachable_sites) {
       if (!context_.access->is_permitted(peer, site) ||
@@ -361,66 +302,6 @@ void DataTrackService::send_replicas(TimePoint now) {
   }
 }
 
-std::vector<DataAllocator::ViewerRequest> DataTrackService::list_outside_requests(TimePoint now) const {
-  std::vector<DataAllocator::ViewerRequest> requests;
-  for (const auto& [peer, tracks] : subscribers_) {
-    if (!context_.access->is_outside(peer) || !is_client_alive(now, context_, peer)) continue;
-    // Copies serve only against loss.
-    const bool has_loss = context_.transport.get_path_status(peer).loss_ratio > 0;
-    const int max_copy_count = has_loss ? kMaxDataCopyCount : kMinDataCopyCount;
-    const auto first_index = std::ssize(requests);
-    for (const DataTrackId& track : tracks) {
-      const auto selection = router_.get_selections().find(track);
-      if (selection == router_.get_selections().end() || !context_.access->is_permitted(peer, track)) continue;
-      requests.push_back({.viewer = peer,
-                          .track = track,
-                          .wire_rate = selection->second.route.descriptor.get_allocated_rate(),
-                          .max_copy_count = max_copy_count,
-                          .is_refused_by_sibling = !context_.is_serving() && refused_tracks_.at(peer).contains(track)});
-    }
-    // On a line that is too slow for one copy of each track, the smallest come first.
-    if (std::optional<BitRate> free_rate = sender_.get_viewer_rate_limit(peer)) {
-      auto request = requests.begin() + first_index;
-      std::ranges::stable_sort(request, requests.end(), {}, &DataAllocator::ViewerRequest::wire_rate);
-      for (; request != requests.end() && request->wire_rate <= *free_rate; ++request) *free_rate -= request->wire_rate;
-      requests.erase(request, requests.end());
-    }
-  }
-  std::ranges::stable_partition(requests, [this](const DataAllocator::ViewerRequest& request) {
-    return !refused_tracks_.at(request.viewer).contains(request.track);
-  });
-  return requests;
-}
-
-std::vector<DataNeighbor> DataTrackService::list_neighbors(TimePoint now, const SiteSessions& sessions) const {
-  std::vector<DataNeighbor> neighbors;
-  for (const auto& [site, peers] : sessions) {
-    const PeerId link_peer = neighbors_.get_link_peer(site);
-    if (link_peer == PeerId::kNone) continue;
-    const PathStatus path = context_.transport.get_path_status(link_peer);
-    DataNeighbor neighbor{.site = site,
-                          .inbound_delay = path.inbound_delay,
-                          .loss_ratio = path.loss_ratio,
-                          .mean_loss_burst_length = path.seed.mean_loss_burst_length,
-                          .rate_limit = sender_.get_rate_limit(site)};
-    for (const PeerId peer : peers) {
-      const auto entry = remote_gateways_.find(peer);
-      const bool is_link = peer == link_peer;
-      if (entry == remote_gateways_.end()) continue;
-      if (!is_link && now > context_.transport.get_last_receive_time(peer) + kPredecessorTimeout) continue;
-      const auto& [routes, ended_routes, subscriptions, sent_topics, unlinked_time] = entry->second;
-      if (is_link) neighbor.is_link_new = now < unlinked_time + kPredecessorTimeout;
-      if (routes && (is_link || neighbor.routes == nullptr)) {
-        neighbor.routes = &*routes;
-        neighbor.ended_routes = &ended_routes;
-      }
-      if (subscriptions && (is_link || neighbor.subscriptions == nullptr)) neighbor.subscriptions = &*subscriptions;
-    }
-    neighbors.push_back(neighbor);
-  }
-  return neighbors;
-}
-
 Duration DataTrackService::get_max_route_delay() const {
   Duration max_delay{};
   if (!context_.forest) return max_delay;
@@ -436,7 +317,7 @@ Duration DataTrackService::get_max_route_delay() const {
 std::map<SiteId, DataSubscriptions> DataTrackService::make_subscriptions(TimePoint now,
                                                                          std::span<const DataNeighbor> neighbors) {
   std::set<DataTrackId> requested_tracks;
-  for (const auto& [peer, tracks] : subscribers_) {
+  for (const auto& [peer, tracks] : get_subscribers()) {
     if (!is_client_alive(now, context_, peer)) continue;
     for (const DataTrackId& track : tracks) {
       if (context_.access->is_permitted(peer, track)) requested_tracks.insert(track);
@@ -513,51 +394,6 @@ DataCatalog DataTrackService::make_catalog(SiteId site) const {
     route.backup_path.clear();
   }
   return catalog;
-}
-
-std::map<SiteId, std::string> DataTrackService::list_unreachable_sites() const {
-  std::map<SiteId, std::string> names;
-  const auto add_site = [&](const std::string& name) {
-    const SiteId site = make_site_id(name);
-    if (is_valid_name(name) && site != context_.site && neighbors_.get_link_peer(site) == PeerId::kNone &&
-        context_.forest->get_route_delay(site) == 0us)
-      names.emplace(site, name);
-  };
-  const auto has_known_site = [this](const SocketAddress& address) {
-    const SessionTable& sessions = context_.transport.get_session_table();
-    const DialStatus status = sessions.get_dial_status(address);
-    return status == DialStatus::kConnected || status == DialStatus::kOwnAddress ||
-           directory_.get_entries().contains(sessions.get_dialed_site(address)) ||
-           std::ranges::any_of(std::views::values(directory_.get_entries()), [&](const SiteDirectory::Entry& entry) {
-             return std::ranges::count(entry.record.addresses, address) > 0;
-           });
-  };
-  for (const SiteDirectory::Entry& entry : std::views::values(directory_.get_entries())) {
-    if (!entry.record.has_left) add_site(entry.record.layout.site_name);
-  }
-  const std::vector<std::string>& listed_names = context_.config.site_names;
-  for (const std::string& name : listed_names) {
-    if (!directory_.get_entries().contains(make_site_id(name))) add_site(name);
-  }
-  for (const PeerSiteConfig& peer : context_.config.peers) {
-    if (!directory_.get_entries().contains(make_site_id(peer.site_name))) add_site(peer.site_name);
-    if (listed_names.empty() && peer.site_name.empty() && !peer.is_sibling &&
-        std::ranges::none_of(peer.addresses, has_known_site))
-      names.emplace(SiteId::kNone, "");
-  }
-  for (const DataTrackId& track : std::views::keys(router_.get_selections())) names.erase(track.site);
-  return names;
-}
-
-void DataTrackService::send_remote_state(TimePoint now, std::span<const PeerId> peers, Topic topic, ByteSpan value,
-                                         bool is_empty) {
-  for (const PeerId peer : peers) {
-    std::set<Topic>& sent_topics = remote_gateways_[peer].sent_topics;
-    if (!is_empty) sent_topics.insert(topic);
-    if (sent_topics.contains(topic)) {
-      context_.transport.set_state(now, peer, topic, value, /*is_urgent=*/topic == Topic::kDataSubscriptions);
-    }
-  }
 }
 
 }  // namespace viewcast

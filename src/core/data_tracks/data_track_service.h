@@ -12,9 +12,11 @@
 #include "core/data_tracks/command_replicator.h"
 #include "core/data_tracks/dancer_service.h"
 #include "core/data_tracks/data_downlink.h"
+#include "core/data_tracks/data_neighbor_table.h"
 #include "core/data_tracks/data_publishers.h"
 #include "core/data_tracks/data_repair_service.h"
 #include "core/data_tracks/data_sender.h"
+#include "core/data_tracks/data_subscriber_table.h"
 #include "core/data_tracks/data_subscription_history.h"
 #include "core/data_tracks/page_tracks.h"
 #include "core/gateway_context/neighbor_table.h"
@@ -39,18 +41,12 @@ class DataTrackService {
   // Returns the time of the next call. predecessor_time is Election::get_predecessor_time.
   TimePoint advance(TimePoint now, TimePoint predecessor_time);
 
-  [[nodiscard]] const std::map<PeerId, std::set<DataTrackId>>& get_subscribers() const { return subscribers_; }
+  [[nodiscard]] const std::map<PeerId, std::set<DataTrackId>>& get_subscribers() const {
+    return subscribers_.get_tracks();
+  }
   [[nodiscard]] bool has_route(const DataTrackId& track) const { return router_.get_selections().contains(track); }
 
  private:
-  // What a gateway of another site has sent, and was sent.
-  struct RemoteGateway {
-    std::optional<DataRouteMap> routes;
-    DataRouteMap ended_routes;
-    std::optional<DataSubscriptions> subscriptions;
-    std::set<Topic> sent_topics;
-    TimePoint unlinked_time = kDistantPast;  // When it last was not the peer of a link.
-  };
   struct Epoch {
     ReplayWindow window;
     TimePoint receive_time;
@@ -60,7 +56,6 @@ class DataTrackService {
     LatenessDetector detector;
     TimePoint capture_time = kDistantPast;  // Of the newest packet that was timely or forwarded as a sample.
   };
-  using SiteSessions = std::map<SiteId, std::vector<PeerId>>;
 
   // Returns false if the value is malformed.
   bool receive_state(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes);
@@ -76,24 +71,16 @@ class DataTrackService {
   // Returns false for a duplicate.
   bool record_packet(TimePoint now, const DataPacket& packet);
 
-  // Subscribes `peer` to the track if one of its patterns matches, before it learns of the track from the catalog.
-  void apply_patterns(PeerId peer, const DataTrackId& track);
-  void apply_patterns(PeerId peer);
-
   void update_tracks(TimePoint now);
   void send_replicas(TimePoint now);
-  [[nodiscard]] std::vector<DataNeighbor> list_neighbors(TimePoint now, const SiteSessions& sessions) const;
+  void send_catalogs(TimePoint now, const DataNeighborTable::SiteSessions& sessions);
   // Of the sites whose fastest route meets the deadline.
   [[nodiscard]] Duration get_max_route_delay() const;
   // Also updates downlink_ and subscription_history_.
   [[nodiscard]] std::map<SiteId, DataSubscriptions> make_subscriptions(TimePoint now,
                                                                        std::span<const DataNeighbor> neighbors);
-  [[nodiscard]] std::vector<DataAllocator::ViewerRequest> list_outside_requests(TimePoint now) const;
   // For a neighbour, or with this site for its viewers.
   [[nodiscard]] DataCatalog make_catalog(SiteId site) const;
-  // Of the configured peers and the sites of the directory that have not left. The Forest must exist.
-  [[nodiscard]] std::map<SiteId, std::string> list_unreachable_sites() const;
-  void send_remote_state(TimePoint now, std::span<const PeerId> peers, Topic topic, ByteSpan value, bool is_empty);
 
   GatewayContext& context_;
   const NeighborTable& neighbors_;
@@ -112,11 +99,9 @@ class DataTrackService {
   DataSender sender_;
   DataRepairService repairs_;
   DancerService dancers_;
+  DataNeighborTable data_neighbors_;
+  DataSubscriberTable subscribers_;
 
-  std::map<PeerId, RemoteGateway> remote_gateways_;
-  std::map<PeerId, std::set<DataTrackId>> subscribers_;
-  std::map<PeerId, std::set<DataTrackId>> patterns_;
-  std::map<PeerId, std::set<DataTrackId>> refused_tracks_;  // As in DataRequest.
   std::vector<PeerId> siblings_;
   std::map<std::pair<DataTrackId, uint32_t>, Epoch> epochs_;
   std::map<DataTrackId, Lateness> lateness_;

@@ -36,6 +36,10 @@ DataTrackId make_data_track_id(std::string_view site_name, std::string_view trac
   return id;
 }
 
+bool has_valid_names(std::span<const DataTrackId> tracks) {
+  return std::ranges::all_of(tracks, is_valid_name, &DataTrackId::name);
+}
+
 bool matches_data_pattern(const std::set<DataTrackId>& patterns, const DataTrackId& track) {
   return std::ranges::any_of(std::array{track.site, SiteId::kNone}, [&](SiteId site) {
     return patterns.contains({site, track.name}) || patterns.contains({site, std::string(kDataWildcard)});

@@ -44,6 +44,8 @@ struct DataTrackId {
 // Ignores letter case.
 DataTrackId make_data_track_id(std::string_view site_name, std::string_view track_name);
 
+bool has_valid_names(std::span<const DataTrackId> tracks);
+
 inline constexpr std::string_view kDataWildcard = "*";
 
 // `patterns` are as in DataRequest.
