@@ -35,6 +35,22 @@ A sibling's replica at first triggered an update of the tracks. That moved the p
 failed. One showed a real race: a standby's packet overtook the active gateway's admission, and was sent to no other site. In
 the other, `ATrackAboveAStaleEstimateLosesNothingAndLetsFramesReturn`, the track lost 58 messages. Why the phase matters there was not traced.
 
+## Forgotten epochs
+
+A restart of all gateways, or 32 further exits, removed an epoch from the catalog without a trace.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| What the disk holds | The messages, or their last sequence number | The number. Messages would put private data and up to 4 MB/s on the disk, with stamps of a clock that a reboot ends |
+| When it is written | With each message, at an epoch's end, or periodically | At once after an exit or a page's command, and otherwise once a second. An end alone misses a publisher that exits while the gateway is down |
+| When a restored epoch yields its gap | At once, or after the 65 s of the publisher's log | At once only if the publisher has reported its exit or was a page, and every gateway of the site was asked. A publisher that reconnects loses nothing |
+| Epochs beyond the limit | A higher limit, refusing publishers, fetching older pages, or one merged epoch | The merged epoch. It reuses the requests for a start and for gaps, so relays and edges need no change. Its messages are not fetched, although a cache may have them |
+
+An empty `merged_epoch` at first cost each route one byte. That made `StaleLineEstimateTest.RandomLossAndLongerRoutesRefuseNoTrack/1`
+fail, with a refusal of 1.9 s. With that byte, 10 of its 40 runs on the seeds 1 to 20 failed, with refusals of 1 to 10.5 s. So the test
+passes by its trace, and a line with 30% of random loss often refuses a track after a dip of 1 s. That defect is not traced. The
+field now takes no byte while it is empty.
+
 ## Results
 
 `ReliableTrackTest` runs a route of two 60 ms hops in the simulator. No message is lost in a partition of 10 s, in a

@@ -1,7 +1,9 @@
-// Delays the confirmation of a page's command until every running sibling has its packets.
+// Delays the confirmation of a page's command until every running sibling has its packets, and the disk has its
+// sequence number.
 //
 // The gateway is the publisher of a page's tracks, so its crash ends their log. A sibling that takes over lists the
-// ended epoch, and serves the command to the reliable subscribers from its cache.
+// ended epoch, and serves the command to the reliable subscribers from its cache. Without a sibling, the restarted
+// gateway reports it in a gap.
 #pragma once
 
 #include <deque>
@@ -17,15 +19,15 @@ class CommandReplicator {
  public:
   explicit CommandReplicator(const GatewayContext& context) : context_(context) {}
 
-  // Returns false, and ignores the packet, unless it is of a command.
-  bool add_packet(const DataPacket& packet);
+  // Returns false, and ignores the packet, unless it is of a command. `revision` is that of the DataEpochTable with it.
+  bool add_packet(TimePoint now, const DataPacket& packet, uint64_t revision);
   // `handler` is called once the packets so far are acknowledged, which may be at once.
   void add_handler(std::function<void()> handler);
   // The caller must store replica.command_packets.
   void receive_replica(PeerId sibling, const DataReplica& replica);
   void remove_peer(PeerId peer) { siblings_.erase(peer); }
-  // Removes the acknowledged packets, and calls their handlers.
-  void confirm_commands(TimePoint now);
+  // Removes the packets that are acknowledged and written, and calls their handlers.
+  void confirm_commands(TimePoint now, uint64_t written_revision);
 
   // Without the epochs.
   [[nodiscard]] DataReplica make_replica(PeerId sibling) const;
@@ -37,6 +39,8 @@ class CommandReplicator {
   };
   struct Entry {
     DataPacket packet;
+    uint64_t revision = 0;
+    TimePoint write_timeout_time;
     std::vector<std::function<void()>> handlers;
   };
 

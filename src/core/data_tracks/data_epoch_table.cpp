@@ -1,7 +1,9 @@
 #include "core/data_tracks/data_epoch_table.h"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
+#include <utility>
 
 #include "core/privacy/access_control.h"
 
@@ -35,8 +37,47 @@ bool DataEpochTable::awaits_admission(TimePoint now, const Epochs::value_type& e
 void DataEpochTable::record_packet(TimePoint now, const DataPacket& packet) {
   Epoch* epoch = find_or_add_epoch({packet.track, packet.epoch}, now);
   if (epoch == nullptr) return;
+  const uint64_t last_sequence = epoch->summary.get_last_sequence();
   epoch->summary.add_packet(packet);
   epoch->activity_time = now;
+  if (epoch->summary.get_last_sequence() > last_sequence) ++revision_;
+}
+
+bool DataEpochTable::close_epoch(const DataTrackId& track, uint32_t epoch) {
+  const auto entry = epochs_.find({track, epoch});
+  if (entry == epochs_.end() || std::exchange(entry->second.is_closed, true)) return false;
+  ++revision_;
+  return true;
+}
+
+std::vector<DataEpochRecord> DataEpochTable::list_records() const {
+  std::vector<DataEpochRecord> records;
+  for (const Epoch& epoch : std::views::values(epochs_)) {
+    if (!epoch.descriptor || epoch.summary.get_last_sequence() == 0) continue;
+    records.push_back({.epoch = {*epoch.descriptor, epoch.summary.get_last_sequence()},
+                       .last_private_sequence = epoch.summary.get_last_private_sequence(),
+                       .last_capture_time = epoch.summary.get_last_capture_time(),
+                       .activity_time = epoch.activity_time,
+                       .is_closed = epoch.is_closed});
+  }
+  return records;
+}
+
+void DataEpochTable::restore_records(TimePoint now, std::span<const DataEpochRecord> records) {
+  for (const DataEpochRecord& record : records) {
+    const auto& [descriptor, last_sequence] = record.epoch;
+    if (!record.epoch.is_valid() || descriptor.get_id().site != context_.site ||
+        record.activity_time + kRetentionTime < now)
+      continue;
+    const TimePoint activity_time = std::min(record.activity_time, now);
+    Epoch* epoch = find_or_add_epoch({descriptor.get_id(), descriptor.epoch}, activity_time);
+    if (epoch == nullptr) continue;
+    epoch->descriptor = descriptor;
+    epoch->summary.add_hole(last_sequence, record.last_private_sequence, std::min(record.last_capture_time, now));
+    epoch->activity_time = activity_time;
+    epoch->is_closed = record.is_closed;
+    restore_time_ = now;
+  }
 }
 
 bool DataEpochTable::merge_entries(TimePoint now, PeerId sibling, std::span<const DataEpochEntry> entries) {
@@ -45,25 +86,36 @@ bool DataEpochTable::merge_entries(TimePoint now, PeerId sibling, std::span<cons
            (!entry.end_time || is_valid_clock_value(entry.end_time->time_since_epoch()));
   };
   if (!std::ranges::all_of(entries, is_valid)) return false;
-  for (const DataEpochEntry& entry : entries) {
+  // An entry without an end_time may have just ended. It then precedes the start of its successor.
+  std::map<DataTrackId, TimePoint> max_times;
+  for (const DataEpochEntry& entry : std::views::reverse(entries)) {
     const auto& [descriptor, last_sequence] = entry.epoch;
+    TimePoint& max_time = max_times.try_emplace(descriptor.get_id(), now).first->second;
     const TimePoint time =
-        entry.end_time ? std::min(context_.transport.to_local_time(sibling, *entry.end_time), now) : now;
+        entry.end_time ? std::min(context_.transport.to_local_time(sibling, *entry.end_time), now) : max_time;
     Epoch* epoch = find_or_add_epoch({descriptor.get_id(), descriptor.epoch}, time);
     if (epoch == nullptr) continue;
+    max_time = std::min(max_time, epoch->start_time) - 1us;
     // Each translation of a time differs slightly, so only an entry with news may move activity_time.
     if (epoch->descriptor && last_sequence <= epoch->summary.get_last_sequence()) continue;
     epoch->descriptor = descriptor;
     epoch->summary.add_hole(last_sequence, entry.last_private_sequence, time);
     epoch->activity_time = std::max(epoch->activity_time, time);
+    if (last_sequence > 0) ++revision_;
   }
   return true;
 }
 
 std::vector<DataEpochEntry> DataEpochTable::list_entries(TimePoint now) const {
-  std::vector<DataEpochEntry> entries;
+  std::vector<std::reference_wrapper<const Epoch>> epochs;
   for (const Epoch& epoch : std::views::values(epochs_)) {
-    if (!epoch.descriptor || !epoch.is_listed) continue;
+    if (epoch.descriptor && epoch.is_listed) epochs.emplace_back(epoch);
+  }
+  std::ranges::stable_sort(epochs, {}, [](const Epoch& epoch) {
+    return std::tuple(epoch.descriptor->get_id(), epoch.is_running, epoch.activity_time, epoch.start_time);
+  });
+  std::vector<DataEpochEntry> entries;
+  for (const Epoch& epoch : epochs) {
     // The siblings get the packets of an epoch that is not silent, and its entry stays constant.
     if (now < epoch.activity_time + kIdleReportTimeout) {
       entries.push_back({.epoch = {*epoch.descriptor}});
@@ -90,19 +142,52 @@ std::vector<DataEpochTable::Epochs::iterator> DataEpochTable::remove_old_epochs(
   });
   std::vector<Epochs::iterator> ended_epochs;
   std::map<DataTrackId, size_t> counts;
+  std::vector<Epochs::iterator> excess_epochs;
+  std::vector<Epochs::iterator> removed_epochs;
   size_t unlisted_count = 0;
   for (const Epochs::iterator& entry : candidates) {
     Epoch& epoch = entry->second;
-    const TimePoint unlisting_time = std::max(epoch.activity_time, off_air_time_) + kRetentionTime;
+    const TimePoint unlisting_time = get_unlisting_time(epoch.activity_time);
     epoch.is_listed = now < unlisting_time && ended_epochs.size() < kMaxSiteEpochCount &&
                       ++counts[entry->first.first] <= kMaxEndedEpochCount;
     if (epoch.is_listed) {
       ended_epochs.push_back(entry);
-    } else if (now >= unlisting_time + kUnlistedRetentionTime || ++unlisted_count > kMaxSiteEpochCount) {
-      epochs_.erase(entry);
+      continue;
     }
+    if (now < unlisting_time) excess_epochs.push_back(entry);
+    if (now >= unlisting_time + kUnlistedRetentionTime || ++unlisted_count > kMaxSiteEpochCount)
+      removed_epochs.push_back(entry);
   }
+  for (const Epochs::iterator& entry : std::views::reverse(excess_epochs)) merge_epoch(entry->first, entry->second);
+  for (const Epochs::iterator& entry : removed_epochs) epochs_.erase(entry);
+  const auto get_activity_time = [](const auto& entry) { return entry.second.activity_time; };
+  std::erase_if(merged_epochs_, [&](const auto& entry) { return now >= get_unlisting_time(get_activity_time(entry)); });
+  while (merged_epochs_.size() > kMaxSiteEpochCount)
+    merged_epochs_.erase(std::ranges::min_element(merged_epochs_, {}, get_activity_time));
   return ended_epochs;
+}
+
+TimePoint DataEpochTable::get_unlisting_time(TimePoint activity_time) const {
+  return std::max(activity_time, off_air_time_) + kRetentionTime;
+}
+
+void DataEpochTable::merge_epoch(const Key& key, Epoch& epoch) {
+  const uint64_t last_sequence = epoch.summary.get_last_sequence();
+  if (!epoch.descriptor || last_sequence == epoch.merged_sequence) return;
+  const auto [entry, is_new] = merged_epochs_.try_emplace(key.first, MergedEpoch{*epoch.descriptor});
+  MergedEpoch& merged = entry->second;
+  // Siblings that start with the same epoch have the same id, and the same numbers.
+  if (is_new) merged.descriptor.epoch = ~key.second;
+  const auto translate_sequence = [&, end = merged.summary.get_last_sequence()](uint64_t sequence) {
+    return std::min(end + std::max(sequence, epoch.merged_sequence) - epoch.merged_sequence, kMaxDataSequence - 1);
+  };
+  merged.summary.add_hole(translate_sequence(last_sequence),
+                          translate_sequence(epoch.summary.get_last_private_sequence()),
+                          epoch.summary.get_last_capture_time());
+  epoch.merged_sequence = last_sequence;
+  if (epoch.activity_time < merged.activity_time) return;
+  merged.newest_epoch = key.second;
+  merged.activity_time = epoch.activity_time;
 }
 
 DataEpochTable::Routes DataEpochTable::update_epochs(TimePoint now,
@@ -126,20 +211,36 @@ DataEpochTable::Routes DataEpochTable::update_epochs(TimePoint now,
     DataRoute& route = routes.try_emplace(entry->first.first, DataRoute{*epoch.descriptor}).first->second;
     route.ended_epochs.insert(route.ended_epochs.begin(), {*epoch.descriptor, epoch.summary.get_last_sequence()});
   }
+  for (const auto& [track, merged] : merged_epochs_) {
+    routes.try_emplace(track, DataRoute{merged.descriptor}).first->second.merged_epoch =
+        MergedDataEpoch{{merged.descriptor, merged.summary.get_last_sequence()}, merged.newest_epoch};
+  }
   Routes result;
   for (auto& [track, route] : routes) {
-    const bool is_running = epochs_.at({track, route.descriptor.epoch}).is_running;
+    const bool is_running = std::ranges::count(admitted_tracks, track, &DataTrackDescriptor::get_id) > 0;
     (is_running ? result.running_routes : result.ended_routes).push_back(std::move(route));
   }
   return result;
 }
 
+const DataEpochTable::MergedEpoch* DataEpochTable::find_merged_epoch(const DataTrackId& track, uint32_t epoch) const {
+  const auto entry = merged_epochs_.find(track);
+  return entry != merged_epochs_.end() && entry->second.descriptor.epoch == epoch ? &entry->second : nullptr;
+}
+
+bool DataEpochTable::is_closed(const DataTrackId& track, uint32_t epoch) const {
+  const auto entry = epochs_.find({track, epoch});
+  return entry != epochs_.end() && entry->second.is_closed;
+}
+
 const DataSummary* DataEpochTable::find_summary(const DataTrackId& track, uint32_t epoch) const {
+  if (const MergedEpoch* merged = find_merged_epoch(track, epoch)) return &merged->summary;
   const auto entry = epochs_.find({track, epoch});
   return entry != epochs_.end() ? &entry->second.summary : nullptr;
 }
 
 bool DataEpochTable::has_successor(const DataTrackId& track, uint32_t epoch) const {
+  if (find_merged_epoch(track, epoch) != nullptr) return true;
   const auto get_order = [](const Epoch& value) { return std::pair(value.is_running, value.activity_time); };
   const auto entry = epochs_.find({track, epoch});
   return std::any_of(epochs_.lower_bound({track, 0}), epochs_.upper_bound({track, UINT32_MAX}), [&](const auto& other) {
@@ -149,7 +250,7 @@ bool DataEpochTable::has_successor(const DataTrackId& track, uint32_t epoch) con
 
 bool DataEpochTable::is_log_expired(TimePoint now, const DataTrackId& track, uint32_t epoch) const {
   const auto entry = epochs_.find({track, epoch});
-  return entry != epochs_.end() && now > entry->second.activity_time + kDataLogDuration;
+  return entry != epochs_.end() && now > std::max(entry->second.activity_time, restore_time_) + kDataLogDuration;
 }
 
 }  // namespace viewcast

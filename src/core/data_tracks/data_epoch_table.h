@@ -4,7 +4,8 @@
 // it has never received, and delivers an epoch only after the last message of its predecessor. An epoch ends when it is
 // no longer admitted. If its publisher had only stalled, it runs again.
 //
-// Every gateway of the site has a table, and adds the entries of its siblings, so one restart loses none.
+// Every gateway of the site has a table, and adds the entries of its siblings, so one restart loses none. Each also
+// stores its table, so that after a restart of all of them a subscriber gets a gap for the messages that it lacks.
 #pragma once
 
 #include <map>
@@ -15,11 +16,25 @@
 
 namespace viewcast {
 
+// An epoch as a gateway stores it for its next process.
+struct DataEpochRecord {
+  EndedDataEpoch epoch;
+  uint64_t last_private_sequence = 0;
+  TimePoint last_capture_time;
+  TimePoint activity_time;
+  bool is_closed = false;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.epoch, self.last_private_sequence, self.last_capture_time, self.activity_time, self.is_closed);
+  }
+};
+
 class DataEpochTable {
  public:
   // How long an ended epoch stays listed. It starts again when the site goes on the air.
   static constexpr Duration kRetentionTime = 10min;
-  // Of all tracks. Past this or kMaxEndedEpochCount, the oldest epoch is unlisted.
+  // Of all tracks. Past this or kMaxEndedEpochCount, the oldest epoch is unlisted, and joins its track's
+  // MergedDataEpoch.
   static constexpr size_t kMaxSiteEpochCount = 128;
 
   struct Routes {
@@ -35,13 +50,22 @@ class DataEpochTable {
   bool merge_entries(TimePoint now, PeerId sibling, std::span<const DataEpochEntry> entries);
   // Ends every other epoch, and returns the routes of this site's tracks.
   Routes update_epochs(TimePoint now, std::span<const DataTrackDescriptor> admitted_tracks);
+  // No process but the gateways will have the epoch's messages. Returns false if it is unknown or already closed.
+  bool close_epoch(const DataTrackId& track, uint32_t epoch);
+  // Adds the valid records of an earlier process that are within kRetentionTime. Their times are on this one's clock.
+  void restore_records(TimePoint now, std::span<const DataEpochRecord> records);
 
-  // For the siblings.
+  // Of the epochs that have a message.
+  [[nodiscard]] std::vector<DataEpochRecord> list_records() const;
+  // It rises with each new message, and with each closed epoch.
+  [[nodiscard]] uint64_t get_revision() const { return revision_; }
+  // For the siblings, each track's in the order of the catalog.
   [[nodiscard]] std::vector<DataEpochEntry> list_entries(TimePoint now) const;
   // Null for an unknown epoch.
   [[nodiscard]] const DataSummary* find_summary(const DataTrackId& track, uint32_t epoch) const;
   // Whether the track has a later epoch. An unknown epoch precedes all others.
   [[nodiscard]] bool has_successor(const DataTrackId& track, uint32_t epoch) const;
+  [[nodiscard]] bool is_closed(const DataTrackId& track, uint32_t epoch) const;
   // Whether the epoch has been silent for so long that its publisher, if it returns, has none of its messages.
   [[nodiscard]] bool is_log_expired(TimePoint now, const DataTrackId& track, uint32_t epoch) const;
 
@@ -54,6 +78,14 @@ class DataEpochTable {
     TimePoint start_time = kDistantPast;     // When it was added, or last began to run.
     bool is_running = false;
     bool is_listed = true;
+    bool is_closed = false;
+    uint64_t merged_sequence = 0;  // The last of its messages that its track's MergedEpoch covers.
+  };
+  struct MergedEpoch {
+    DataTrackDescriptor descriptor;
+    uint32_t newest_epoch = 0;
+    DataSummary summary;
+    TimePoint activity_time = kDistantPast;
   };
   using Epochs = std::map<Key, Epoch>;
 
@@ -63,9 +95,16 @@ class DataEpochTable {
   [[nodiscard]] bool awaits_admission(TimePoint now, const Epochs::value_type& entry) const;
   // Unlists those past a limit, removes them later, and returns the listed ended epochs, the newest first.
   std::vector<Epochs::iterator> remove_old_epochs(TimePoint now);
+  void merge_epoch(const Key& key, Epoch& epoch);
+  [[nodiscard]] TimePoint get_unlisting_time(TimePoint activity_time) const;
+  // Null unless `epoch` is the id of the track's merged epoch.
+  [[nodiscard]] const MergedEpoch* find_merged_epoch(const DataTrackId& track, uint32_t epoch) const;
 
   GatewayContext& context_;
   Epochs epochs_;
+  std::map<DataTrackId, MergedEpoch> merged_epochs_;  // Past kMaxSiteEpochCount, the oldest is removed.
+  uint64_t revision_ = 0;
+  TimePoint restore_time_ = kDistantPast;
   TimePoint off_air_time_ = kDistantPast;  // Of the last update at which the site was off the air.
 };
 

@@ -112,6 +112,11 @@ PeerId DataPublishers::find_peer(const DataTrackId& track, uint32_t epoch) const
   return newest_peer;
 }
 
+const DataTrackDescriptor* DataPublishers::find_descriptor(PeerId peer) const {
+  const auto entry = publishers_.find(peer);
+  return entry != publishers_.end() ? &entry->second.publication.descriptor : nullptr;
+}
+
 void DataPublishers::send_grant(TimePoint now, PeerId peer, DataGrant grant) {
   grant.deadline = context_.config.deadline;
   grant.receipt = publishers_.at(peer).receipt;

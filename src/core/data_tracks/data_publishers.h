@@ -35,6 +35,8 @@ class DataPublishers {
   void record_sibling_packet(const DataPacket& packet);
   // The newest session of that epoch's publisher, or PeerId::kNone.
   [[nodiscard]] PeerId find_peer(const DataTrackId& track, uint32_t epoch) const;
+  // Null unless `peer` has declared a track.
+  [[nodiscard]] const DataTrackDescriptor* find_descriptor(PeerId peer) const;
   // Empty if the track fits beside admitted_tracks.
   [[nodiscard]] std::string find_admission_error(const DataTrackDescriptor& descriptor,
                                                  std::span<const DataTrackDescriptor> admitted_tracks,

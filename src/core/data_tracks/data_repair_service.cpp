@@ -1,6 +1,8 @@
 #include "core/data_tracks/data_repair_service.h"
 
 #include <algorithm>
+#include <bit>
+#include <utility>
 
 #include "core/privacy/access_control.h"
 
@@ -119,8 +121,11 @@ void DataRepairService::answer_without_publisher(TimePoint now, DataRepairReques
     return context_.transport.send_event(now, sibling, Topic::kDataRepairRequest, encode_message(request),
                                          /*is_redundant=*/false);
   }
-  // A publisher that has only stalled, or is reconnecting, still has the messages.
-  if (!epochs_.has_successor(request.track, request.epoch) &&
+  // A publisher that has only stalled, or is reconnecting, still has the messages. So may a sibling that is cut off.
+  const bool has_visited_site =
+      std::cmp_greater_equal(std::popcount(request.visited_gateway_mask), context_.config.site_gateways.size());
+  if (!(has_visited_site && epochs_.is_closed(request.track, request.epoch)) &&
+      !epochs_.has_successor(request.track, request.epoch) &&
       !epochs_.is_log_expired(now, request.track, request.epoch))
     return;
   if (request.subscription_age) return_gap(1, 1, DataGapReason::kBeforeSubscription);

@@ -88,6 +88,7 @@ DataRouter::Selection DataRouter::select_route(std::vector<Candidate> candidates
                       .is_indirect = best.is_indirect};
   DataRoute& route = selection.route;
   route.ended_epochs = best.route->ended_epochs;
+  route.merged_epoch = best.route->merged_epoch;
   route.path.push_back(best.parent);
   if (route.path == previous.route.path) route.delay = apply_hysteresis(route.delay, previous.route.delay);
   select_backup_route(std::move(candidates), previous, selection);

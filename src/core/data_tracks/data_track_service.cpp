@@ -82,7 +82,20 @@ bool DataTrackService::receive_replica(TimePoint now, PeerId sibling, ByteSpan b
   return true;
 }
 
+void DataTrackService::restore_epochs(TimePoint now, std::span<const DataEpochRecord> records) {
+  epoch_table_.restore_records(now, records);
+  epoch_store_.enable_writes();
+  is_in_use_ |= !epoch_table_.list_records().empty();
+}
+
+void DataTrackService::close_epoch(PeerId publisher) {
+  const DataTrackDescriptor* descriptor = publishers_.find_descriptor(publisher);
+  if (descriptor != nullptr && epoch_table_.close_epoch(descriptor->get_id(), descriptor->epoch))
+    epoch_store_.request_write();
+}
+
 void DataTrackService::remove_peer(PeerId peer) {
+  if (context_.peers.at(peer).is_closed) close_epoch(peer);
   publishers_.remove_peer(peer);
   dancers_.remove_peer(peer);
   repairs_.remove_peer(peer);
@@ -112,9 +125,12 @@ PageResponse DataTrackService::receive_page_request(TimePoint now, uint64_t sess
 }
 
 void DataTrackService::forward_page_packets(TimePoint now) {
-  for (DataPacket& packet : page_tracks_.take_packets(now)) {
-    has_new_state_ |= commands_.add_packet(packet);
-    forward_packet(now, std::move(packet), /*is_from_sibling=*/false);
+  for (const DataPacket& packet : page_tracks_.take_packets(now)) {
+    forward_packet(now, packet, /*is_from_sibling=*/false);
+    epoch_table_.close_epoch(packet.track, packet.epoch);  // This gateway is its publisher.
+    if (!commands_.add_packet(now, packet, epoch_table_.get_revision())) continue;
+    has_new_state_ = true;
+    epoch_store_.request_write();
   }
 }
 
@@ -206,7 +222,7 @@ TimePoint DataTrackService::advance(TimePoint now, TimePoint predecessor_time) {
     std::erase_if(epochs_, [oldest_time](const auto& entry) { return entry.second.receive_time < oldest_time; });
   }
   forward_page_packets(now);
-  commands_.confirm_commands(now);
+  commands_.confirm_commands(now, epoch_store_.get_written_revision());
   dancers_.advance(now);
   return sender_.advance(now, predecessor_time);
 }
@@ -216,6 +232,7 @@ void DataTrackService::update_tracks(TimePoint now) {
   siblings_.clear();
   for (const auto& [peer, entry] : context_.peers) {
     if (entry.kind == PeerKind::kSibling) siblings_.push_back(peer);
+    if (entry.is_closed) close_epoch(peer);
   }
   const auto is_remote = [this](const auto& entry) { return entry.first.site != context_.site; };
   const size_t remote_track_count = std::ranges::count_if(router_.get_selections(), is_remote);

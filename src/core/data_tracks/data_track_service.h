@@ -12,6 +12,7 @@
 #include "core/data_tracks/command_replicator.h"
 #include "core/data_tracks/dancer_service.h"
 #include "core/data_tracks/data_downlink.h"
+#include "core/data_tracks/data_epoch_store.h"
 #include "core/data_tracks/data_neighbor_table.h"
 #include "core/data_tracks/data_publishers.h"
 #include "core/data_tracks/data_repair_service.h"
@@ -35,9 +36,12 @@ class DataTrackService {
   void remove_peer(PeerId peer);
   // A session is one page's connection. The host has authorized it, and calls advance afterwards.
   PageResponse receive_page_request(TimePoint now, uint64_t session_id, const PageRequest& request);
-  // Calls `handler` once the pages' commands so far would survive a crash of this gateway.
+  // Calls `handler` once the pages' commands so far would survive a crash of this gateway, at least as a gap.
   void wait_for_page_commands(std::function<void()> handler) { commands_.add_handler(std::move(handler)); }
   void close_page_session(TimePoint now, uint64_t session_id) { page_tracks_.close_session(now, session_id); }
+  // Call it before the first advance, with what the last process wrote, and then follow get_epoch_store.
+  void restore_epochs(TimePoint now, std::span<const DataEpochRecord> records);
+  DataEpochStore& get_epoch_store() { return epoch_store_; }
   // Returns the time of the next call. predecessor_time is Election::get_predecessor_time.
   TimePoint advance(TimePoint now, TimePoint predecessor_time);
 
@@ -61,6 +65,7 @@ class DataTrackService {
   bool receive_state(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes);
   bool receive_replica(TimePoint now, PeerId sibling, ByteSpan bytes);
   void receive_packet(TimePoint now, PeerId peer, DataPacket packet);
+  void close_epoch(PeerId publisher);
   void forward_page_packets(TimePoint now);
   // Takes an authorized packet, with its capture time on this gateway's clock.
   void forward_packet(TimePoint now, DataPacket packet, bool is_from_sibling);
@@ -89,6 +94,7 @@ class DataTrackService {
   PageTracks page_tracks_;
   CommandReplicator commands_;
   DataEpochTable epoch_table_;
+  DataEpochStore epoch_store_{epoch_table_};
   DataRouter router_;
   DataRouter ended_router_;  // For DataCatalog::ended_routes.
   DataAllocator allocator_;

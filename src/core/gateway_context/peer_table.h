@@ -22,6 +22,7 @@ struct Peer {
   SiteId site = SiteId::kNone;
   Identity identity;
   bool is_in_process = false;  // A viewer without a session, which stands for browsers.
+  bool is_closed = false;      // A publisher that has reported ProcessPhase::kClosed, and so never returns.
 
   [[nodiscard]] bool is_client() const { return kind != PeerKind::kSibling && kind != PeerKind::kRemoteGateway; }
   [[nodiscard]] bool is_edge() const { return identity.role == Role::kEdge; }

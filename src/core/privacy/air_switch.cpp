@@ -45,7 +45,10 @@ void AirSwitch::receive_report(TimePoint now, PeerId peer, ByteSpan bytes) {
   auto report = context_.parse_message<AirReport>(bytes);
   if (!report) return;
   if (replica_.merge_report(now, *report)) {
-    if (const Peer& entry = context_.peers.at(peer); entry.is_client()) record_source(entry, *report);
+    if (Peer& entry = context_.peers.at(peer); entry.is_client()) {
+      entry.is_closed = report->phase == ProcessPhase::kClosed;
+      record_source(entry, *report);
+    }
     const uint64_t query_number = report->query_number;
     const std::optional<AirReport> previous_report = std::exchange(reports_.at(peer), std::move(report));
     if (query_number != (previous_report ? previous_report->query_number : 0)) send_report(now, peer);
@@ -56,7 +59,7 @@ void AirSwitch::receive_report(TimePoint now, PeerId peer, ByteSpan bytes) {
 
 void AirSwitch::record_source(const Peer& publisher, const AirReport& report) {
   const bool is_camera = publisher.kind == PeerKind::kCamera;
-  const bool is_closed = report.phase == ProcessPhase::kClosed;
+  const bool is_closed = publisher.is_closed;
   const bool dials_every_gateway = report.dialed_address_count >= context_.config.site_gateways.size();
   const bool is_configured = is_camera && std::ranges::count(context_.config.layout.cameras, publisher.identity.index,
                                                              &CameraLayout::camera_index) > 0;

@@ -1,6 +1,7 @@
 #include "core/viewer/data_reliable_buffer.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "core/base/error.h"
@@ -15,9 +16,11 @@ size_t get_memory_size(const DataMessage& message) {
 }  // namespace
 
 // A window of 2 s of messages per round trip catches up on any route that meets a deadline.
-DataReliableBuffer::DataReliableBuffer(const DataTrackDescriptor& descriptor, TimePoint subscription_time)
+DataReliableBuffer::DataReliableBuffer(const DataTrackDescriptor& descriptor, TimePoint subscription_time,
+                                       uint64_t min_sequence)
     : descriptor_(descriptor),
       subscription_time_(subscription_time),
+      min_sequence_(min_sequence),
       window_size_(std::max<uint64_t>(uint64_t{2} * descriptor.messages_per_second, kMaxRequestedMessageCount)) {}
 
 void DataReliableBuffer::record_arrival(TimePoint now, uint64_t next_sequence, uint64_t published_sequence) {
@@ -26,8 +29,9 @@ void DataReliableBuffer::record_arrival(TimePoint now, uint64_t next_sequence, u
   request_time_ = std::min(request_time_, now + kDataReorderTimeout);
   end_sequence_ = std::max(end_sequence_, published_sequence + 1);
   if (is_start_known_) return;
+  next_sequence_time_ = std::min(next_sequence_time_, now);
   next_sequence_ = std::min(next_sequence_, next_sequence);
-  is_start_known_ = next_sequence_ == 1;
+  is_start_known_ = next_sequence_ == min_sequence_;
 }
 
 void DataReliableBuffer::receive_packet(TimePoint now, DataPacket packet, const CaptureTiming& timing) {
@@ -77,6 +81,8 @@ void DataReliableBuffer::receive_gap(TimePoint now, const DataGap& gap) {
     const bool is_unbounded = gap.end_sequence == kMaxDataSequence;
     if (is_unbounded && gap.first_sequence <= end_sequence_) final_end_sequence_ = end_sequence_;
     const uint64_t end_sequence = is_unbounded ? end_sequence_ : gap.end_sequence;
+    // Without live packets, nothing else shows that these messages were published.
+    if (!is_end_known()) end_sequence_ = std::max(end_sequence_, end_sequence);
     if (gap.first_sequence < end_sequence) {
       DataGap& stored_gap = gaps_.try_emplace(end_sequence, gap).first->second;
       if (gap.first_sequence < stored_gap.first_sequence) stored_gap = gap;
@@ -93,13 +99,23 @@ void DataReliableBuffer::receive_gap(TimePoint now, const DataGap& gap) {
 // The answer was made before `now`, so the messages that it excludes were captured before now - gap.min_age. If that
 // is after the subscription's start, the exchange took longer than the hops' estimates, and the answer proves nothing.
 void DataReliableBuffer::receive_start(TimePoint now, const DataGap& gap) {
-  next_sequence_ = std::min(next_sequence_, gap.end_sequence);
-  is_start_known_ = gap.end_sequence == 1 || gap.min_age >= now - subscription_time_;
+  next_sequence_ = std::min(next_sequence_, std::max(gap.end_sequence, min_sequence_));
+  next_sequence_time_ = std::min(next_sequence_time_, now);
+  is_start_known_ = gap.end_sequence <= min_sequence_ || gap.min_age >= now - subscription_time_;
   end_sequence_ = std::max(end_sequence_, next_sequence_);
   if (is_start_known_ || gap.min_age < min_doubling_age_) return;
   start_margin_ = std::min(2 * start_margin_, kDataLogDuration);
   min_doubling_age_ = now - subscription_time_ + start_margin_;
   start_request_time_ = kDistantPast;
+}
+
+void DataReliableBuffer::assume_earliest_start(TimePoint now) {
+  if (is_start_known_ || !is_expired(now) || next_sequence_ > end_sequence_) return;
+  const double duration_s = to_seconds(next_sequence_time_ - subscription_time_ + kMaxDataBurst);
+  const auto max_count = static_cast<uint64_t>(std::ceil(duration_s * descriptor_.messages_per_second));
+  next_sequence_ -= std::min(max_count, next_sequence_ - min_sequence_);
+  is_start_known_ = true;
+  release_messages(now);
 }
 
 const DataGap* DataReliableBuffer::find_gap(uint64_t sequence) const {
@@ -168,7 +184,7 @@ uint64_t DataReliableBuffer::get_pending_count() const {
 std::vector<DataRepairRequest> DataReliableBuffer::poll_requests(TimePoint now, Duration retry_interval) {
   if (now < request_time_) return {};
   if (is_expired(now) || is_finished()) {
-    is_start_known_ |= next_sequence_ < end_sequence_;
+    if (next_sequence_ < end_sequence_) assume_earliest_start(now);
     release_messages(now);
     request_time_ = kNever;
     return {};

@@ -9,7 +9,8 @@
 // newest while the epoch is silent or its route carries no live packets, as one that misses the deadline does.
 //
 // The buffer expires after kDataLogDuration without a packet and without a listing. Nobody then has the missing
-// messages, and they are released as lost. It continues with the next packet or listing.
+// messages, and they are released as lost. If its start is still unknown, that includes every earlier message that the
+// track's rate permits since the subscription. It continues with the next packet or listing.
 #pragma once
 
 #include <deque>
@@ -24,7 +25,8 @@ class DataReliableBuffer {
   // For the released messages, and again for those behind a missing one. Later messages are dropped and requested.
   static constexpr size_t kMaxByteCount = size_t{16} << 20;
 
-  DataReliableBuffer(const DataTrackDescriptor& descriptor, TimePoint subscription_time);
+  // The subscription starts at min_sequence or later.
+  DataReliableBuffer(const DataTrackDescriptor& descriptor, TimePoint subscription_time, uint64_t min_sequence = 1);
 
   void receive_packet(TimePoint now, DataPacket packet, const CaptureTiming& timing);
   void receive_idle_report(TimePoint now, const IdleReport& report);
@@ -33,6 +35,8 @@ class DataReliableBuffer {
   void record_listing(TimePoint now, bool has_live_route);
   void receive_end(TimePoint now, uint64_t last_sequence);
   void record_unlisting(TimePoint now);
+  // If the buffer has expired without its start, it takes the earliest one that the track's rate permits.
+  void assume_earliest_start(TimePoint now);
 
   // Returns the requests that are due. One that has no answer is repeated after retry_interval.
   std::vector<DataRepairRequest> poll_requests(TimePoint now, Duration retry_interval);
@@ -44,6 +48,7 @@ class DataReliableBuffer {
   DataMessage take_message(TimePoint now);
 
   [[nodiscard]] uint32_t get_epoch() const { return descriptor_.epoch; }
+  [[nodiscard]] uint64_t get_last_sequence() const { return end_sequence_ - 1; }
   // Of the messages that are known to be published, and have not been taken.
   [[nodiscard]] uint64_t get_pending_count() const;
   [[nodiscard]] bool is_start_known() const { return is_start_known_; }
@@ -77,6 +82,7 @@ class DataReliableBuffer {
 
   DataTrackDescriptor descriptor_;
   TimePoint subscription_time_;
+  uint64_t min_sequence_;
   uint64_t window_size_;  // Only this many messages from next_sequence_ on are requested.
 
   bool has_live_route_ = true;
@@ -85,6 +91,8 @@ class DataReliableBuffer {
   Duration min_doubling_age_{};   // An answer with a lower age is to a request from before the last doubling.
   // The first message that is not released. Until is_start_known_, the subscription may start earlier.
   uint64_t next_sequence_ = kMaxDataSequence;
+  TimePoint next_sequence_time_ =
+      kNever;                  // Until is_start_known_: every message before next_sequence_ was published by then.
   uint64_t end_sequence_ = 1;  // Follows the newest message that is known to be published.
   // Follows the epoch's last message, or is 0. It is obsolete once a stalled publisher continues.
   uint64_t final_end_sequence_ = 0;

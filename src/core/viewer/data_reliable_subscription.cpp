@@ -14,8 +14,12 @@ constexpr Duration kRetryMargin = 300ms;
 
 }  // namespace
 
+DataReliableSubscription::Buffers::iterator DataReliableSubscription::find_buffer(uint32_t epoch) {
+  return std::ranges::find(buffers_, epoch, &DataReliableBuffer::get_epoch);
+}
+
 DataReliableBuffer& DataReliableSubscription::get_buffer(const DataTrackDescriptor& descriptor) {
-  const auto buffer = std::ranges::find(buffers_, descriptor.epoch, &DataReliableBuffer::get_epoch);
+  const auto buffer = find_buffer(descriptor.epoch);
   if (buffer != buffers_.end()) return *buffer;
   if (buffers_.size() == kMaxEpochCount) buffers_.pop_front();
   return buffers_.emplace_back(descriptor, start_time_);
@@ -29,18 +33,56 @@ void DataReliableSubscription::record_unlisting(TimePoint now) {
 // Known epochs keep their order, because a relay's route may be older than one that has been seen.
 void DataReliableSubscription::record_route(TimePoint now, const DataRoute& route, bool is_running) {
   route_delay_ = route.delay;
+  const uint64_t missed_sequence = find_missed_sequence(route);
   if (is_running) {
     running_epoch_ = route.descriptor.epoch;
     get_buffer(route.descriptor)
         .record_listing(now, route.state == DataTrackState::kAvailable || route.state == DataTrackState::kOffAir);
   }
-  auto successor = std::ranges::find(buffers_, route.descriptor.epoch, &DataReliableBuffer::get_epoch);
+  auto successor = find_buffer(route.descriptor.epoch);
   for (const auto& [descriptor, last_sequence] : std::views::reverse(route.ended_epochs)) {
-    const auto buffer = std::ranges::find(buffers_, descriptor.epoch, &DataReliableBuffer::get_epoch);
+    const auto buffer = find_buffer(descriptor.epoch);
     successor = buffer != buffers_.end() ? buffer : buffers_.emplace(successor, descriptor, start_time_);
     successor->receive_end(now, last_sequence);
   }
+  record_merged_epoch(now, route, missed_sequence);
   while (buffers_.size() > kMaxEpochCount) buffers_.pop_front();
+}
+
+uint64_t DataReliableSubscription::find_missed_sequence(const DataRoute& route) {
+  if (!route.merged_epoch) return 0;
+  const auto& [descriptor, last_sequence] = route.merged_epoch->epoch;
+  const uint32_t newest_epoch = route.merged_epoch->newest_epoch;
+  // The route that listed an epoch has also accounted for all earlier ones.
+  if (find_buffer(newest_epoch) != buffers_.end() || (merged_epoch_ && merged_epoch_->newest_epoch == newest_epoch) ||
+      (!route.ended_epochs.empty() && find_buffer(route.ended_epochs.front().descriptor.epoch) != buffers_.end()))
+    return 0;
+  const bool has_same_id = merged_epoch_ && merged_epoch_->epoch.descriptor.epoch == descriptor.epoch;
+  uint64_t known_count = has_same_id ? merged_epoch_->epoch.last_sequence : 0;
+  if (known_count >= last_sequence) return 0;  // A relay's route is older.
+  for (const uint32_t epoch : listed_epochs_) {
+    if (const auto buffer = find_buffer(epoch); buffer != buffers_.end())
+      known_count = std::min(known_count + buffer->get_last_sequence(), last_sequence - 1);
+  }
+  return known_count + 1;
+}
+
+void DataReliableSubscription::record_merged_epoch(TimePoint now, const DataRoute& route, uint64_t missed_sequence) {
+  listed_epochs_.clear();
+  for (const EndedDataEpoch& epoch : route.ended_epochs) listed_epochs_.push_back(epoch.descriptor.epoch);
+  if (running_epoch_) listed_epochs_.push_back(*running_epoch_);
+  merged_epoch_ = route.merged_epoch;
+  if (!merged_epoch_) return;
+  const auto& [descriptor, last_sequence] = merged_epoch_->epoch;
+  auto buffer = find_buffer(descriptor.epoch);
+  const bool is_known = buffer != buffers_.end();
+  if (missed_sequence > 0 && !(is_known && (buffer->expects_messages() || buffer->get_pending_count() > 0))) {
+    if (is_known) buffers_.erase(buffer);
+    const auto successor = listed_epochs_.empty() ? buffers_.end() : find_buffer(listed_epochs_.front());
+    buffer = buffers_.emplace(successor, descriptor, start_time_, missed_sequence);
+  }
+  if (buffer != buffers_.end())
+    buffer->receive_end(now, missed_sequence > 0 ? last_sequence : buffer->get_last_sequence());
 }
 
 size_t DataReliableSubscription::find_current_index() const {
@@ -53,7 +95,7 @@ size_t DataReliableSubscription::find_current_index() const {
 }
 
 void DataReliableSubscription::receive_gap(TimePoint now, const DataGap& gap) {
-  const auto buffer = std::ranges::find(buffers_, gap.epoch, &DataReliableBuffer::get_epoch);
+  const auto buffer = find_buffer(gap.epoch);
   if (buffer != buffers_.end()) buffer->receive_gap(now, gap);
 }
 
@@ -61,6 +103,12 @@ std::vector<DataRepairRequest> DataReliableSubscription::poll_requests(TimePoint
   std::vector<DataRepairRequest> requests;
   for (DataReliableBuffer& buffer : buffers_)
     std::ranges::move(buffer.poll_requests(now, (2 * route_delay_) + kRetryMargin), std::back_inserter(requests));
+  // An expired epoch no longer delays its successors, so its gap must precede their first message.
+  bool is_successor_covered = false;
+  for (DataReliableBuffer& buffer : std::views::reverse(buffers_)) {
+    if (is_successor_covered) buffer.assume_earliest_start(now);
+    is_successor_covered |= buffer.get_last_sequence() > 0 && buffer.get_pending_count() == buffer.get_last_sequence();
+  }
   return requests;
 }
 

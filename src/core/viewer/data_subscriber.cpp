@@ -208,6 +208,7 @@ DataSubscriber::Track* DataSubscriber::record_route(TimePoint now, const DataRou
   const DataTrackId id = route.descriptor.get_id();
   if (!matches_data_pattern(patterns_, id)) return nullptr;
   Track& track = tracks_[id];
+  if (route.merged_epoch) track.add_descriptor(route.merged_epoch->epoch.descriptor);
   for (const EndedDataEpoch& epoch : route.ended_epochs) track.add_descriptor(epoch.descriptor);
   track.add_descriptor(route.descriptor);
   apply_patterns(id, track);

@@ -38,6 +38,12 @@ enum class StructLayout : uint8_t {
 template <typename T>
 inline constexpr bool kIsIdentifier = std::is_same_v<T, StreamId> || std::is_same_v<T, TrackId>;
 
+// As the last field of a struct with StructLayout::kExtensible, it takes no byte while it is empty.
+template <typename T>
+struct TrailingOptional : std::optional<T> {
+  using std::optional<T>::operator=;
+};
+
 class MessageWriter {
  public:
   MessageWriter() = default;
@@ -73,6 +79,10 @@ class MessageWriter {
   void write(const std::optional<T>& value) {
     write(value.has_value());
     if (value) write(*value);
+  }
+  template <typename T>
+  void write(const TrailingOptional<T>& value) {
+    if (value) write(static_cast<const std::optional<T>&>(value));
   }
   template <WireMessage T>
   void write(const T& message) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "core/base/leaky_bucket.h"
+#include "core/wire/compact_codec.h"
 #include "core/wire/time_reference.h"
 #include "core/wire/topic.h"
 
@@ -219,19 +220,29 @@ struct EndedDataEpoch {
   static auto tie_fields(auto& self) { return std::tie(self.descriptor, self.last_sequence); }
 };
 
+// The ended epochs of a track that a catalog has no room for, as one epoch that numbers their messages consecutively.
+// Its id is no publisher's, so a request for one of those messages yields a gap.
+struct MergedDataEpoch {
+  EndedDataEpoch epoch;
+  uint32_t newest_epoch = 0;  // Of those that it stands for.
+
+  static auto tie_fields(auto& self) { return std::tie(self.epoch, self.newest_epoch); }
+};
+
 // How the sender gets a track, and whether the receiver can get it from the sender.
 struct DataRoute {
   DataTrackDescriptor descriptor;
   DataTrackState state = DataTrackState::kAvailable;
-  Duration delay{};                          // From the source's gateway to the sender.
-  std::vector<SiteId> path;                  // The sites before the sender, the source first.
-  Duration backup_delay{};                   // Of the sender's backup route; 0 without one.
-  std::vector<SiteId> backup_path;           // Empty unless the sender offers that route: see DataSubscriptions.
-  std::vector<EndedDataEpoch> ended_epochs;  // The oldest first; at most kMaxEndedEpochCount.
+  Duration delay{};                                // From the source's gateway to the sender.
+  std::vector<SiteId> path;                        // The sites before the sender, the source first.
+  Duration backup_delay{};                         // Of the sender's backup route; 0 without one.
+  std::vector<SiteId> backup_path;                 // Empty unless the sender offers that route: see DataSubscriptions.
+  std::vector<EndedDataEpoch> ended_epochs;        // The oldest first; at most kMaxEndedEpochCount.
+  TrailingOptional<MergedDataEpoch> merged_epoch;  // Precedes ended_epochs.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.descriptor, self.state, self.delay, self.path, self.backup_delay, self.backup_path,
-                    self.ended_epochs);
+                    self.ended_epochs, self.merged_epoch);
   }
 };
 

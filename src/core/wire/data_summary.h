@@ -29,6 +29,9 @@ class DataSummary {
   // is_outside is set.
   void classify_gap(DataGap& gap, bool is_outside) const;
   [[nodiscard]] uint64_t get_last_sequence() const { return spans_.empty() ? 0 : spans_.back().end_sequence - 1; }
+  [[nodiscard]] TimePoint get_last_capture_time() const {
+    return spans_.empty() ? kDistantPast : spans_.back().last_capture_time;
+  }
   [[nodiscard]] uint64_t get_last_private_sequence() const { return last_private_sequence_; }
 
  private:

@@ -12,6 +12,7 @@
 #include "daemon/gateway_host/camera_file.h"
 #include "daemon/gateway_host/config_follower.h"
 #include "daemon/gateway_host/credential_check.h"
+#include "daemon/gateway_host/epoch_file.h"
 #include "daemon/gateway_host/gateway_call.h"
 #include "daemon/gateway_host/known_site_file.h"
 #include "daemon/gateway_host/revocation_worker.h"
@@ -112,6 +113,7 @@ class HostedGateway final : public Endpoint {
         air_file_(read_process_clock(), get_state_path(file, path, "air"), gateway_.get_air_switch(),
                   make_air_file_owner(file, path, host)),
         camera_file_(get_state_path(file, path, "cameras")),
+        epoch_file_(read_process_clock(), get_state_path(file, path, "epochs"), gateway_.get_data_tracks()),
         known_site_file_(read_process_clock(), get_state_path(file, path, "peers")),
         start_time_(read_process_clock()) {}
 
@@ -122,8 +124,8 @@ class HostedGateway final : public Endpoint {
   TimePoint advance(TimePoint now) override {
     if (maintenance_timer_.poll_expiry(now)) run_maintenance(now);
     report_load(now);
-    const TimePoint air_file_time = air_file_.advance(now);
-    const TimePoint next_time = std::min(gateway_.advance(now), air_file_time);
+    const TimePoint file_time = std::min(air_file_.advance(now), epoch_file_.advance(now));
+    const TimePoint next_time = std::min(gateway_.advance(now), file_time);
     if (web_service_ != nullptr) web_service_->advance(now);
     revocation_worker_.request_storage();
     if (gateway_.is_stopped()) host_.request_stop();
@@ -196,6 +198,7 @@ class HostedGateway final : public Endpoint {
   RevocationWorker revocation_worker_;
   AirFile air_file_;
   CameraFile camera_file_;
+  EpochFile epoch_file_;
   KnownSiteFile known_site_file_;
   AirEndpoint air_endpoint_{gateway_, air_file_, host_};
   GatewayWebService* web_service_ = nullptr;

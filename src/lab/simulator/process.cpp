@@ -17,6 +17,7 @@ void Process::start_program(ProgramEnvironment environment) {
   if (environment.identity.role != Role::kGateway && environment.identity.role != Role::kEdge) ++location_.port;
   environment.sink = this;
   environment.reference_snapshot = &reference_snapshot_;
+  environment.epoch_records = &epoch_records_;
   is_socket_open_ = true;
   has_signal_ = true;
   work_ = {};

@@ -87,6 +87,7 @@ class Process final : public DatagramSink {
   ProcessWork work_;
   DatagramBuffer discarded_buffer_;
   ByteVector reference_snapshot_;
+  std::vector<DataEpochRecord> epoch_records_;
   std::unique_ptr<Program> program_;
 };
 

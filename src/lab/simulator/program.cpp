@@ -2,6 +2,7 @@
 
 #include "core/base/error.h"
 #include "core/clock/reference_reading.h"
+#include "core/data_tracks/data_track_service.h"
 #include "core/edge/edge.h"
 #include "lab/scenario/gateway_setup.h"
 #include "lab/simulator/datagram.h"
@@ -31,13 +32,16 @@ class GatewayProgram final : public Program {
         gateway_(make_config(environment_), *environment_.security, *environment_.sink, environment_.seed) {
     gateway_.set_frame_observer(environment_.observe_frame);
     ByteVector& snapshot = *environment_.reference_snapshot;
-    gateway_.set_reference_store(environment_.clock.to_local_time(environment_.workload_host.get_true_time()), snapshot,
+    const TimePoint now = environment_.clock.to_local_time(environment_.workload_host.get_true_time());
+    gateway_.get_data_tracks().restore_epochs(now, *environment_.epoch_records);
+    gateway_.set_reference_store(now, snapshot,
                                  [&snapshot](ByteSpan bytes) { snapshot.assign(bytes.begin(), bytes.end()); });
   }
 
   Endpoint& get_endpoint() override { return gateway_; }
   Duration advance(Duration now) override {
     if (now >= next_reading_time_) read_reference(now);
+    write_epochs(environment_.clock.to_local_time(now));
     return environment_.clock.to_true_time(gateway_.advance(environment_.clock.to_local_time(now)));
   }
   void record_cpu_load(double busy_share) override { gateway_.record_cpu_load({.busy_share = busy_share}); }
@@ -46,6 +50,12 @@ class GatewayProgram final : public Program {
   [[nodiscard]] const Gateway* get_gateway() const override { return &gateway_; }
 
  private:
+  void write_epochs(TimePoint now) {
+    DataEpochStore& store = gateway_.get_data_tracks().get_epoch_store();
+    if (auto records = store.start_write(now)) *environment_.epoch_records = std::move(*records);
+    store.finish_write();
+  }
+
   void read_reference(Duration now) {
     next_reading_time_ = now + kReferenceReadingInterval;
     const auto error_ms = environment_.scenario->sites[environment_.site_index].wall_clock_error_ms;

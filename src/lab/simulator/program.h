@@ -6,6 +6,7 @@
 
 #include "core/base/endpoint.h"
 #include "core/base/frame_info.h"
+#include "core/data_tracks/data_epoch_table.h"
 #include "core/gateway/gateway.h"
 #include "core/session/security_provider.h"
 #include "lab/scenario/scenario.h"
@@ -36,6 +37,7 @@ struct ProgramEnvironment {
   workload::WorkloadHost workload_host;
   std::function<void(TimePoint now, const FrameInfo& info)> observe_frame;  // For a gateway.
   ByteVector* reference_snapshot = nullptr;  // For a gateway. It outlasts a restart, as the machine's clock does.
+  std::vector<DataEpochRecord>* epoch_records = nullptr;  // For a gateway. They are on its disk.
   uint64_t seed = 0;
   ProgramFactory factory;       // Empty for a process of the scenario.
   bool starts_off_air = false;  // For a gateway.

@@ -70,6 +70,8 @@ bool TrackCompleteness::record_message(const viewcast_track_message& message) {
   if (track.verified_time > stop_time_) return false;
   reopen_track(message.track, track);
   track.follow_epoch(message.epoch);
+  // An ended track is unlisted with its last pending message, so no listing would reset the count.
+  track.pending_count -= std::min(track.pending_count, std::max<uint64_t>(message.gap_message_count, 1));
   if (message.gap != VIEWCAST_TRACK_GAP_NONE) {
     track.open_gaps.push_back({.kind = message.gap == VIEWCAST_TRACK_GAP_WITHHELD ? GapKind::kWithheld : GapKind::kLost,
                                .start_time = track.verified_time,

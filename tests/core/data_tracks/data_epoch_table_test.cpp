@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "core/gateway/gateway_network.h"
-#include "core/wire/data_messages.h"
+#include "core/wire/data_repair_messages.h"
 
 namespace viewcast::gateway_test {
 namespace {
@@ -13,7 +13,10 @@ class DataEpochTableTest : public testing::Test {
  protected:
   DataEpochTableTest() {
     network_.run_for(4s);
-    if (standby_->gateway.is_active()) std::swap(active_, standby_);
+    if (standby_->gateway.is_active()) {
+      std::swap(active_, standby_);
+      standby_index_ = 0;
+    }
     viewer_ = &network_.connect_peer(*active_, {Role::kViewer, "site0", 0, "wall"});
     viewer_->send_state(Topic::kDataRequest, DataRequest{.patterns = {{.name = "*"}}});
   }
@@ -41,6 +44,7 @@ class DataEpochTableTest : public testing::Test {
   GatewayNetwork network_;
   GatewayNode* active_ = &network_.start_gateway(0, make_config(0, 0, 2));
   GatewayNode* standby_ = &network_.start_gateway(0, make_config(0, 1, 2));
+  uint16_t standby_index_ = 1;
   ScriptedPeer* viewer_ = nullptr;
 };
 
@@ -57,6 +61,20 @@ TEST_F(DataEpochTableTest, AnEpochThatOnlyTheStandbyAdmitsFollowsItsPredecessor)
   network_.kill_node(start_publisher(*standby_, 2));
   network_.run_for(4s);
   EXPECT_THAT(list_epochs(), ElementsAre(1, 2));
+}
+
+// As after a restart, when the packets of epoch 1 overtake the sibling's table, in which epoch 2 has only just ended.
+TEST_F(DataEpochTableTest, AnEpochThatASiblingHasJustEndedPrecedesItsKnownSuccessor) {
+  network_.kill_node(*standby_);
+  ScriptedPeer& sibling = network_.connect_peer(*active_, {Role::kGateway, "site0", standby_index_});
+  DataReplica replica;
+  for (const uint32_t epoch : {1, 2}) {
+    const DataTrackDescriptor descriptor{"site0", "cues", "", 64'000, 10, epoch};
+    replica.epochs.insert(replica.epochs.begin(), {.epoch = {descriptor}});
+    sibling.send_state(Topic::kDataReplica, replica);
+    network_.run_for(200ms);
+  }
+  EXPECT_THAT(list_epochs(), ElementsAre(2, 1));
 }
 
 }  // namespace

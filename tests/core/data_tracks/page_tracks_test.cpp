@@ -126,6 +126,23 @@ TEST_F(PageTracksTest, ACommandIsConfirmedWithoutASiblingThatHasCrashed) {
   EXPECT_TRUE(is_confirmed);
 }
 
+TEST_F(PageTracksTest, ACommandIsConfirmedOnceTheDiskHasItsSequenceNumberOrHasStalled) {
+  DataTrackService& tracks = gateways_[0]->gateway.get_data_tracks();
+  tracks.restore_epochs(gateways_[0]->get_time(), {});
+  for (const bool is_stalled : {false, true}) {
+    ASSERT_EQ(send_request(*gateways_[0], "page-take", 10).outcome, PageOutcome::kAccepted);
+    bool is_confirmed = false;
+    tracks.wait_for_page_commands([&is_confirmed] { is_confirmed = true; });
+    const auto records = tracks.get_epoch_store().start_write(gateways_[0]->get_time()).value();
+    EXPECT_EQ(records.at(0).epoch.last_sequence, is_stalled ? 2 : 1);
+    network_.run_for(300ms);
+    EXPECT_FALSE(is_confirmed);
+    if (!is_stalled) tracks.get_epoch_store().finish_write();
+    network_.run_for(is_stalled ? 1s : 200ms);
+    ASSERT_TRUE(is_confirmed);
+  }
+}
+
 TEST_F(PageTracksTest, ATrackThatEndsOffTheAirYieldsAWithheldGapAfterALongOffPeriod) {
   GatewayNode& node = *gateways_[0];
   node.gateway.get_air_switch().apply_command(node.get_time(), /*is_off_air=*/true, {});

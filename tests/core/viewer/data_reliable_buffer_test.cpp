@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "core/viewer/data_reliable_subscription.h"
 #include "core/wire/data_log.h"
 
 namespace viewcast {
@@ -60,6 +61,43 @@ TEST(DataReliableBufferTest, TheAnswersOfOneStallDoubleTheMarginOnce) {
     buffer.receive_gap(
         now, {.first_sequence = 1, .end_sequence = 9, .reason = DataGapReason::kBeforeSubscription, .min_age = age});
   EXPECT_EQ(buffer.poll_requests(now, 300ms).at(0).subscription_age, 5020ms);
+}
+
+// At 10 messages a second, at most 20 precede the first packet within the subscription.
+TEST(DataReliableBufferTest, AnUnansweredStartYieldsAGapForEachMessageThatTheSubscriptionMayCover) {
+  for (const auto& [sequence, expected_count] : {std::pair(2, 1), {500, 20}}) {
+    DataReliableBuffer buffer({.messages_per_second = 10}, TimePoint(0s));
+    buffer.receive_packet(TimePoint(2s) - kMaxDataBurst, make_packet(sequence), {});
+    const TimePoint now = TimePoint(2s) + kDataLogDuration;
+    buffer.poll_requests(now, 300ms);
+    EXPECT_EQ(buffer.take_message(now).gap_message_count, expected_count);
+    ASSERT_NE(buffer.get_release_time(), kNever);
+    EXPECT_EQ(buffer.take_message(now).sequence, sequence);
+  }
+}
+
+TEST(DataReliableBufferTest, AnEndedEpochWithAnUnansweredStartYieldsItsGapBeforeItsSuccessor) {
+  DataReliableSubscription subscription(TimePoint(0s));
+  const DataRoute route{.descriptor = {.messages_per_second = 10, .epoch = 2},
+                        .ended_epochs = {{{.messages_per_second = 10, .epoch = 1}, 9}}};
+  subscription.record_route(TimePoint(5s), route, /*is_running=*/true);
+  subscription.get_buffer(route.descriptor).receive_packet(TimePoint(5s), make_packet(1), {});
+  subscription.record_unlisting(TimePoint(6s));
+  const TimePoint now = TimePoint(6s) + kDataLogDuration;
+  subscription.poll_requests(now);
+  ASSERT_EQ(subscription.take_message(now).gap_message_count, 9);
+  EXPECT_EQ(subscription.take_message(now).epoch, 2);
+}
+
+TEST(DataReliableBufferTest, AGapBeyondTheRequestedMessagesAdvancesATrackWithoutLivePackets) {
+  DataReliableBuffer buffer({.messages_per_second = 10}, TimePoint(0s));
+  const TimePoint now(80s);
+  buffer.record_listing(now, /*has_live_route=*/false);
+  buffer.receive_gap(now, {.first_sequence = 1, .end_sequence = 1, .reason = DataGapReason::kBeforeSubscription});
+  buffer.receive_gap(now, {.first_sequence = 1, .end_sequence = 134});
+  ASSERT_NE(buffer.get_release_time(), kNever);
+  EXPECT_EQ(buffer.take_message(now).gap_message_count, 133);
+  EXPECT_EQ(buffer.poll_requests(now, 300ms).at(0).messages.at(0).sequence, 134);
 }
 
 TEST(DataReliableBufferTest, TheCompleteTimePrecedesTheEarliestPossibleCapture) {

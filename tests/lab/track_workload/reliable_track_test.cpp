@@ -315,6 +315,74 @@ TEST_F(ReliableTrackTest, ANewSubscriberGetsNothingOfAnEpochThatLeavesTheCatalog
   EXPECT_GT(subscriber.deliveries.at(workload_->get_track_id(*publisher_)).front().latest_capture_time, 7s);
 }
 
+// Each outage hides 8 more publishers than the catalog lists. The subscriber has the messages of those in between.
+TEST_F(ReliableTrackTest, EachOutageYieldsOneGapForThePublishersThatHaveLeftTheCatalog) {
+  constexpr Duration kInterval = 200ms;
+  constexpr int kHiddenCount = kMaxEndedEpochCount + 8;
+  isolate_source(4, 14);
+  isolate_source(34, 14);
+  start_workload(60, {.end_time = 1s});
+  std::vector<const PublisherRecord*> publishers{publisher_};
+  for (const auto& [start_time, count] : {std::pair(8s, kHiddenCount), {30s, 5}, {38s, kHiddenCount}}) {
+    for (int index = 0; index < count; ++index) {
+      publishers.push_back(&workload_->add_publisher({.messages_per_second = 1,
+                                                      .start_time = start_time + (kInterval * index),
+                                                      .end_time = start_time + (kInterval * index) + 150ms,
+                                                      .starts_with_message = true,
+                                                      .leaves_gateways = true,
+                                                      .format = std::to_string(publishers.size())}));
+    }
+  }
+  finish_scenario();
+
+  std::vector<uint64_t> gap_sizes;
+  for (const PolledRange& range : subscriber_->ranges.at(workload_->get_track_id(*publisher_))) {
+    if (range.is_gap) gap_sizes.push_back(range.end_sequence - range.first_sequence);
+  }
+  EXPECT_THAT(gap_sizes, testing::ElementsAre(8, 8));
+  EXPECT_EQ(get_deliveries().size(), publisher_->capture_times.size() + publishers.size() - 1 - 16);
+}
+
+TEST_F(ReliableTrackTest, ARestartedSiteReportsTheMessagesOfAnExitedPublisherInAGap) {
+  scenario_.sites[0].gateway_count = 1;
+  isolate_source(2, 10);
+  add_event(7, 1, scenario::GatewayFault{.site_index = 0});
+  start_workload(24, {.start_time = 5s, .end_time = 6s, .leaves_gateways = true});
+  simulation_->run_until(9s);
+  const SubscriberRecord& later_subscriber = workload_->add_reliable_subscriber(2);
+  finish_scenario();
+
+  const std::vector<PolledRange>& ranges = subscriber_->ranges.at(workload_->get_track_id(*publisher_));
+  ASSERT_THAT(ranges, testing::SizeIs(1));
+  EXPECT_TRUE(ranges[0].is_gap);
+  EXPECT_EQ(ranges[0].first_sequence, 1);
+  EXPECT_GT(ranges[0].end_sequence, publisher_->acknowledged_count);
+  EXPECT_TRUE(later_subscriber.ranges.empty());
+}
+
+// A known issue: expect a gap once it is fixed.
+TEST_F(ReliableTrackTest, ExpectedFailureAnOutageThatOutlastsTheListingHidesAnExitedPublisher) {
+  for (scenario::Site& site : scenario_.sites) site.gateway_count = 1;
+  isolate_source(2, 610);
+  start_workload(640, {.start_time = 5s, .end_time = 6s, .leaves_gateways = true});
+  finish_scenario();
+
+  EXPECT_GT(publisher_->acknowledged_count, 0);
+  EXPECT_TRUE(subscriber_->ranges.empty());
+}
+
+// A known issue: expect every acknowledged message once it is fixed.
+TEST_F(ReliableTrackTest, ExpectedFailureAPowerCutHidesTheMessagesSinceTheLastWrite) {
+  scenario_.sites[0].gateway_count = 1;
+  isolate_source(2, 10);
+  add_event(5.8, 1, scenario::GatewayFault{.site_index = 0});
+  start_workload(80, {.start_time = 5s, .end_time = 5800ms});
+  finish_scenario();
+
+  EXPECT_LE(subscriber_->ranges.at(workload_->get_track_id(*publisher_)).back().end_sequence,
+            publisher_->acknowledged_count);
+}
+
 // The restarted gateway lacks more messages than the subscriber requests at a time, and has all later ones.
 TEST_F(ReliableTrackTest, FetchesTheMessagesOfAnExitedPublisherThatFollowLostOnes) {
   scenario_.sites[0].gateway_count = 1;

@@ -112,6 +112,12 @@ TEST_F(TrackCompletenessTest, AMessageThatIsStillPendingAtTheEndIsLost) {
               ElementsAre(HasSubstr("lost from 1.00 to 10.00 s: messages 22 to 24")));
 }
 
+TEST_F(TrackCompletenessTest, APendingMessageThatArrivesAfterTheLastListingIsNotLost) {
+  completeness.record_listing({.track = "a/cues", .pending_message_count = 1});
+  record_message(1s);
+  EXPECT_THAT(finish_recording(/*has_later_report=*/false).failures, ElementsAre(HasSubstr("unverified from 1.00")));
+}
+
 TEST_F(TrackCompletenessTest, WithheldMessagesAreNamedAndAreNoLoss) {
   record_message(1s);
   lose_messages(2, VIEWCAST_TRACK_GAP_WITHHELD);

@@ -1,7 +1,7 @@
-"""Promise: a page's command that its gateway has confirmed reaches every reliable subscriber.
+"""Promise: a page's command that its gateway has confirmed reaches every reliable subscriber, at least as a gap.
 
 During a partition, a site's only gateway confirms a page's music command, crashes and restarts. The subscriber at the
-other site gets neither the command nor a gap. The control has no crash.
+other site must get a gap. The control has no crash.
 """
 
 import json
@@ -38,4 +38,4 @@ def check_command():
     return partition.check_message_count("a/page-music", 1)
 
 
-run_case(check_command, expected_failure="intermittent")
+run_case(check_command)

@@ -1,7 +1,7 @@
 """Promise: a reliable subscriber learns of every message that it misses.
 
 During a partition, a publisher sends a cue and exits, and its site's only gateway restarts. The subscriber at the other
-site gets neither the cue nor a gap. The control restarts no gateway.
+site must get a gap. The control restarts no gateway.
 """
 
 import signal
@@ -18,4 +18,4 @@ def check_cue():
     return partition.check_message_count("a/cues", 1)
 
 
-run_case(check_cue, expected_failure="deterministic")
+run_case(check_cue)

@@ -1,7 +1,7 @@
 """Promise: a reliable subscriber learns of every message that it misses.
 
 During a partition, 36 publishers in turn send one cue and exit. Their site lists only the last 32, so the subscriber at
-the other site gets neither the first cues nor a gap. The control has 30 publishers.
+the other site must get a gap for the first cues. The control has 30 publishers.
 """
 
 from harness.case import IS_CONTROL, run_case
@@ -17,4 +17,4 @@ def check_cues():
     return partition.check_message_count("a/cues", PUBLISHER_COUNT)
 
 
-run_case(check_cues, expected_failure="deterministic")
+run_case(check_cues)

@@ -1,0 +1,12 @@
+# After an outage of over 65 s, a reliable subscription skipped a publisher's first messages without a gap
+
+- **Found by:** `search-faults --tracks`, with the seeds 54000384, 54002458, 54003660, 54004163, 54004671, 54006056 and 54006102.
+- **Symptom:** A publisher's first packet was lost, its second arrived, and a long outage began before the subscriber's request
+  was answered. The subscriber got the second message and nothing for the first. With 54006056, it got the gap
+  of an ended epoch after the messages of its successor.
+- **Cause:** A buffer that expired without knowing its start took the first message that it had as that start.
+- **Fix:** It takes the earliest start that the track's declared rate permits since the subscription, and reports those messages
+  as lost. Waiting for the answer would withhold the buffered messages of a site that never returns.
+- **Cost:** That gap can include messages from before the subscription.
+- **Tests:** `AnUnansweredStartYieldsAGapForEachMessageThatTheSubscriptionMayCover` and
+  `AnEndedEpochWithAnUnansweredStartYieldsItsGapBeforeItsSuccessor`.

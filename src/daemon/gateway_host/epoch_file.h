@@ -1,0 +1,30 @@
+// Keeps the records of the site's DataEpochTable in one file, SITE-gateway-INDEX.epochs. Their times are Unix times
+// there, since the process clock starts again with the machine. The file holds no message. A damaged one counts as
+// empty.
+#pragma once
+
+#include "core/data_tracks/data_track_service.h"
+#include "daemon/gateway_host/state_file_writer.h"
+
+namespace viewcast {
+
+class EpochFile {
+ public:
+  // Restores the epochs of `tracks`, whose gateway must not have started.
+  EpochFile(TimePoint now, const std::filesystem::path& path, DataTrackService& tracks);
+  // Writes the last changes.
+  ~EpochFile();
+
+  // Call it before the gateway's advance. Returns the time of the next call. Does not wait for the disk.
+  TimePoint advance(TimePoint now);
+
+ private:
+  void start_write(TimePoint now);
+
+  DataEpochStore& store_;
+  StateFileWriter writer_;
+  bool is_write_pending_ = false;
+  std::string write_error_;  // Of the last write.
+};
+
+}  // namespace viewcast
