@@ -5,5 +5,10 @@
 - **Symptom:** A message that was published 3 s after its capture lay 2.6 s before a complete time that the subscriber had
   already read. A recorder can therefore end without it.
 - **Cause:** An idle report allows for the previous message's delay plus the deadline. A program may state any earlier time.
-- **Fix:** Open. A publisher would have to declare its highest delay, and have later messages refused.
+- **Fix:** Open. Until the call, a publisher that is about to state an old capture time equals one that stays silent. The complete time
+  must advance for the second, or no recording of a silent track would end. So the message can only be refused, shifted or late.
+- **Tried, and reverted:** Refusing a message from before the last report loses a stalled source's backlog, which 0.5.0 delivers.
+  It failed `CountsTheMessagesThatNoGatewayHasAcknowledged`. Shifting its capture time and widening its error passed the 31 tests of
+  publishers and stalls. But that only hides the bug: the recording still ends without the message, and later ones store a false time.
+- **What remains:** A new option with which a publisher declares its highest delay.
 - **Test:** `complete_time_passes_delayed_message`, which is expected to fail.
