@@ -40,11 +40,15 @@ TimePoint BrowserClient::advance(TimePoint now) {
   if (core != nullptr && core->get_active_gateway() != PeerId::kNone) availability = GatewayAvailability::kActive;
   // The dialer is first, so that an edge that it activates is sent the view in this call.
   const TimePoint dial_time = dialer_.advance(now, availability);
+  if (now > due_time_) stall_estimator_.record_timer_delay(now, now - due_time_);
   if (core != nullptr) {
+    if (has_edges()) core->set_view_margin(stall_estimator_.get_margin());
     const std::optional<DialRefusal> refusal = dialer_.find_refusal();
     core->set_server_refusal(refusal ? std::optional(describe_refusal(*refusal)) : std::nullopt);
   }
-  return std::min(dial_time, viewer_.advance(now));
+  const TimePoint next_time = std::min(dial_time, viewer_.advance(now));
+  due_time_ = std::max(next_time, now);
+  return next_time;
 }
 
 void BrowserClient::on_hello(PeerId socket, const StreamHello& hello) {

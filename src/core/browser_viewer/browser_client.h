@@ -5,6 +5,7 @@
 
 #include "core/browser_viewer/browser_viewer.h"
 #include "core/browser_viewer/server_dialer.h"
+#include "core/browser_viewer/stall_estimator.h"
 
 namespace viewcast {
 
@@ -67,6 +68,8 @@ class BrowserClient final : BrowserSockets, SocketOpener {
   std::string site_name_;
   std::vector<std::string> site_urls_;
   TimePoint receive_time_;
+  StallEstimator stall_estimator_;
+  TimePoint due_time_ = kNever;  // As advance last returned it.
 };
 
 }  // namespace viewcast

@@ -155,7 +155,7 @@ TimePoint DeliveryGate::get_next_timeout() const {
 
 TimePoint DeliveryGate::get_view_timeout() const {
   const ViewTimer* unanswered = views_.find_unanswered_view();
-  return unanswered == nullptr ? kNever : unanswered->send_time + kViewTimeout;
+  return unanswered == nullptr ? kNever : unanswered->send_time + settings_.view_timeout;
 }
 
 TimePoint DeliveryGate::get_stream_timeout(StreamId stream) const {

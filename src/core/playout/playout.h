@@ -6,6 +6,8 @@
 // Each Timeline has its own ticks.
 #pragma once
 
+#include <utility>
+
 #include "core/playout/backlog_monitor.h"
 #include "core/playout/instant_planner.h"
 #include "core/playout/timeline.h"
@@ -26,6 +28,11 @@ class Playout {
   void start_playout(TimePoint now);
   // Those of the space.
   void set_timing(Duration deadline, Duration period, SyncScope sync_scope = SyncScope::kSpace);
+  // Replaces kSchedulingMargin in kViewTimeout.
+  void set_view_margin(Duration margin) {
+    const Duration timeout = kViewTimeout + kSchedulingMargin - margin;
+    is_poll_time_stale_ |= std::exchange(settings_.view_timeout, timeout) != timeout;
+  }
   // `ranking` holds distinct streams.
   void add_view(TimePoint now, std::vector<StreamId> ranking);
   // One limit from 1 to kMaxLayerCount for each stream of the latest view.

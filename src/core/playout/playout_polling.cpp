@@ -132,7 +132,7 @@ std::optional<InstantPlan> Playout::plan_due_tick(TimePoint now, Timeline& timel
     const bool is_early =
         is_awaiting && now < timeline.release_timer.get_release_limit(now, *tick, timeline.live_streams);
     const ViewTimer* unanswered = views_.find_unanswered_view();
-    if (is_early && (unanswered == nullptr || now < unanswered->send_time + kViewTimeout)) break;
+    if (is_early && (unanswered == nullptr || now < unanswered->send_time + settings_.view_timeout)) break;
     InstantPlan plan = plan_instant(make_plan_request(now, timeline, *tick), gate_, timeline.synchronizer, streams_);
     if (is_early && !can_answer_view(now, timeline, plan)) break;
     // The higher rank may be of another timeline, whose frames this tick does not await.

@@ -27,6 +27,7 @@ struct PlayoutSettings {
   Duration space_period = 66667us;
   Duration tick_period = space_period;  // Between two instants.
   SyncScope sync_scope = SyncScope::kSpace;
+  Duration view_timeout = kViewTimeout;
 
   [[nodiscard]] bool has_independent_sites() const { return options.sync_scope == SyncScope::kIndependent; }
   [[nodiscard]] TimelineId get_timeline_id(StreamId stream) const {

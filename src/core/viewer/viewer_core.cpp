@@ -400,6 +400,10 @@ void ViewerCore::set_server_refusal(const std::optional<ServerRefusal>& refusal)
   implementation_->are_stream_states_stale_ |= std::exchange(implementation_->server_refusal_, refusal) != refusal;
 }
 
+void ViewerCore::set_view_margin(Duration margin) {
+  implementation_->playout_.set_view_margin(margin);
+}
+
 void ViewerCore::set_access_denied(bool is_denied) {
   implementation_->are_stream_states_stale_ |=
       std::exchange(implementation_->is_access_denied_, is_denied) != is_denied;

@@ -76,6 +76,8 @@ class ViewerCore {
   [[nodiscard]] bool is_handshake_deferred() const;
   // While no responsive gateway is active, streams are refused with `refusal` instead of kSiteDown.
   void set_server_refusal(const std::optional<ServerRefusal>& refusal);
+  // For a host that stalls: a view that has not taken effect is refused `margin` before its limit of 500 ms.
+  void set_view_margin(Duration margin);
   // Returns the time of the next call.
   TimePoint advance(TimePoint now);
 

@@ -166,7 +166,7 @@ TEST(EdgeFailover, ASpectatorLeavesAnEdgeThatNoLongerReceivesItsPackets) {
   AudienceRun run(scenario);
   run.simulation.run_until(3900ms);
   ASSERT_GT(run.get_edge_status(kEdgeSiteIndex, 0).native_viewers.session_count, 0);
-  EXPECT_LT(run.finish_audience_run().audience_scores->blank_ms.max, 1000);
+  EXPECT_LT(run.finish_audience_run().audience_scores->blank_ms.max, 700);
   EXPECT_EQ(run.get_edge_status(kEdgeSiteIndex, 1).native_viewers.session_count, 6);
 }
 

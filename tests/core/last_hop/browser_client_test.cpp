@@ -33,6 +33,7 @@ class TestBrowser final : BrowserHost {
       std::ignore = core->set_ranking(now, std::vector<std::string>{"nyc/0"});
     while (const auto event = core == nullptr ? std::nullopt : core->poll_event(now)) {
       if (!event->frames.empty()) std::tie(instant_time, capture_time) = std::pair(now, event->frames[0].capture_time);
+      if (event->type == ViewerEvent::Type::kViewRefused) view_refusal_time = now;
       if (event->type == ViewerEvent::Type::kStreamStatus) statuses.emplace_back(event->reason, event->detail.cause);
     }
     due_time_ = client.advance(now);
@@ -49,6 +50,7 @@ class TestBrowser final : BrowserHost {
   BrowserClient client;
   TimePoint instant_time = kDistantPast;  // Of the newest instant.
   TimePoint capture_time = kDistantPast;
+  TimePoint view_refusal_time = kDistantPast;
   std::vector<std::pair<RefusalReason, RefusalCause>> statuses;
 
  private:
@@ -230,6 +232,23 @@ TEST_F(BrowserClientTest, StartsWithACachedFrameButNotWithOneFromBeforeItsOwnSta
     EXPECT_GT(browser.capture_time, start_time);
     EXPECT_LE(browser.instant_time, std::max(start_time + 330ms, start_time + handshake_time + 50ms));
   }
+}
+
+TEST_F(BrowserClientTest, AnswersAViewEarlierForAWhileAfterAStall) {
+  start_audience(1, 1);
+  TestBrowser& browser = *browsers_[0];
+  const auto measure_answer_time = [&](const std::string& missing_stream) {
+    const TimePoint start_time = get_time();
+    std::ignore = browser.client.get_viewer().get_core()->set_ranking(start_time, std::vector{missing_stream});
+    run_for(600ms);
+    return browser.view_refusal_time - start_time;
+  };
+  run_for(2s);
+  edges_[0].show->run_for(400ms);
+  run_for(1s);
+  EXPECT_THAT(measure_answer_time("nyc/1"), testing::AllOf(testing::Ge(350ms), testing::Le(360ms)));
+  run_for(40s);
+  EXPECT_THAT(measure_answer_time("nyc/2"), testing::AllOf(testing::Ge(450ms), testing::Le(470ms)));
 }
 
 TEST_F(BrowserClientTest, ACrowdOfRefusedBrowsersRetriesAtTheEdgesRateAndEntersOnceThereIsRoom) {
