@@ -10,12 +10,12 @@ namespace viewcast {
 
 TimePoint compute_forced_time(BackgroundKind kind, TimePoint post_time, TimePoint previous_end_time,
                               Duration previous_duration) {
-  // Longer than a frame period, so a loop that has spare time in each period sends its frames undisturbed.
-  constexpr Duration kMaxSpareTimeWait = 100ms;
+  // Several frame periods, so a loop that has enough spare time in each period sends its frames undisturbed.
+  constexpr Duration kMaxSpareTimeWait = 250ms;
   // A longer task has most likely been preempted.
   constexpr Duration kMaxTaskDuration = 2ms;
-  // The other tasks keep 4/5 of the time while newcomers wait, and 19/20 while only retries do.
-  const int64_t pause_factor = kind == BackgroundKind::kRetryFirstStep ? 19 : 4;
+  // The other tasks keep 2/3 of the time while newcomers wait, and 19/20 while only retries do.
+  const int64_t pause_factor = kind == BackgroundKind::kRetryFirstStep ? 19 : 2;
   return std::max(post_time + (kind >= BackgroundKind::kFirstStep ? kMaxSpareTimeWait : 0ms),
                   previous_end_time + (pause_factor * std::min(previous_duration, kMaxTaskDuration)));
 }

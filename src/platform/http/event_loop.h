@@ -27,7 +27,7 @@ class EventLoop {
   // The total time for which the loop has waited for events, or has used its spare time for handshakes. It includes the
   // first task after each wait, so a task that an event starts must post any long work.
   [[nodiscard]] Duration get_idle_time() const;
-  // The total time that handshakes have taken while other tasks were ready. It is at most about a fifth of the loop's.
+  // The total time that handshakes have taken while other tasks were ready. It is at most about a third of the loop's.
   [[nodiscard]] Duration get_forced_handshake_time() const;
   // The longest time for which a step of a handshake has now been waiting for spare time.
   [[nodiscard]] Duration get_handshake_delay() const;

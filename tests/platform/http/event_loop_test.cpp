@@ -23,16 +23,16 @@ TEST(EventLoopTest, BackgroundTasksRunByKindAndACancelledOneTakesNoTurn) {
   EXPECT_THAT(names, testing::ElementsAre("later", "local", "remote"));
 }
 
-TEST(EventLoopTest, ABusyLoopGivesNewcomersAFifthOfItsTimeAndRetriesATwentieth) {
+TEST(EventLoopTest, ABusyLoopGivesNewcomersAThirdOfItsTimeAndRetriesATwentieth) {
   const auto compute_delay = [](BackgroundKind kind, Duration waiting_time, Duration previous_duration) {
     return compute_forced_time(kind, TimePoint(-waiting_time), TimePoint(), previous_duration) - TimePoint();
   };
-  EXPECT_EQ(compute_delay(BackgroundKind::kFirstStep, 1s, 300us), 1200us);
+  EXPECT_EQ(compute_delay(BackgroundKind::kFirstStep, 1s, 300us), 600us);
   EXPECT_EQ(compute_delay(BackgroundKind::kRetryFirstStep, 1s, 300us), 5700us);
-  EXPECT_EQ(compute_delay(BackgroundKind::kFirstStep, 1s, 1s), 8ms);
+  EXPECT_EQ(compute_delay(BackgroundKind::kFirstStep, 1s, 1s), 4ms);
   // Only a newcomer first waits for spare time.
-  EXPECT_EQ(compute_delay(BackgroundKind::kFirstStep, 0s, 300us), 100ms);
-  EXPECT_EQ(compute_delay(BackgroundKind::kMonitorFirstStep, 0s, 300us), 1200us);
+  EXPECT_EQ(compute_delay(BackgroundKind::kFirstStep, 0s, 300us), 250ms);
+  EXPECT_EQ(compute_delay(BackgroundKind::kMonitorFirstStep, 0s, 300us), 600us);
 }
 
 TEST(EventLoopTest, ALoopWithoutSpareTimeStillRunsBackgroundTasks) {
