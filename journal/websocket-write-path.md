@@ -55,7 +55,7 @@ end of one queue, so all completed late, and meanwhile each page dialed further 
 a begun handshake goes first, an abandoned one is skipped, and a ticket is cheaper (tickets.md). Together these
 gave 1.1 to 1.2 s, and 1.4 to 1.5 s instead of 2.6 to 2.7 s after a pause. They were not measured apart, except that a
 ticket now takes 0.08 ms instead of 0.6. The goal of 1 s is missed here. Six smaller edges met it in five of six runs. The next step would be
-to let a full handshake queue take CPU time from the upper layers.
+to let a full handshake queue take CPU time from the upper layers, which [handshake-scheduling.md](handshake-scheduling.md) does.
 
 ## Not tried
 
