@@ -7,6 +7,8 @@
 - **Cause:** A buffer that expired without knowing its start took the first message that it had as that start.
 - **Fix:** It takes the earliest start that the track's declared rate permits since the subscription, and reports those messages
   as lost. Waiting for the answer would withhold the buffered messages of a site that never returns.
-- **Cost:** That gap can include messages from before the subscription.
+- **Cost:** That gap can include messages from before the subscription. The seed 55003838 now fails for that reason, with
+  `reliable.start`, and passed before. Its subscriber started within a one-way cut of 72 s, so no request of it was ever answered.
+  `AnEndedEpochWithAnUnansweredStart*` has the same inputs, and there the gap is true.
 - **Tests:** `AnUnansweredStartYieldsAGapForEachMessageThatTheSubscriptionMayCover` and
   `AnEndedEpochWithAnUnansweredStartYieldsItsGapBeforeItsSuccessor`.
