@@ -184,7 +184,7 @@ void Edge::Implementation::update_upstream(TimePoint now) {
 FeedUplink Edge::Implementation::measure_uplink() const {
   const BitRate capacity = transport_.get_uplink_capacity();
   if (!config_.do_viewers_use_uplink) return {.capacity = capacity, .idle_rate = capacity, .reserved_rate = capacity};
-  const BitRate viewer_rate = admission_->get_base_egress_rate() / (kFrameShareOfUplink * kMaxAdmittedEgressShare);
+  const BitRate viewer_rate = admission_->get_base_egress_rate() / kFrameShareOfUplink;
   return {.capacity = capacity,
           .idle_rate = std::min(capacity, config_.uplink_capacity - viewer_rate),
           .reserved_rate = capacity};

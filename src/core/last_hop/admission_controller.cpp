@@ -7,8 +7,8 @@
 namespace viewcast {
 namespace {
 
-// Above this share of the uplink's budget, a SharedLimit starts to refuse layer 0.
-constexpr double kMaxBaseShare = 0.97;
+// Newcomers are admitted until layer 0 takes the whole budget. It may grow to this share, which the line still carries.
+constexpr double kMaxBaseShare = 1.04;
 // Lets a backlog drain although the budget is used up. It is within the margin that the budget leaves on the line.
 constexpr double kPacingFactor = 1.04;
 // A shorter excess, such as that of a handover or of large key frames, costs only the lowest ranks.
@@ -57,7 +57,8 @@ std::optional<SessionEndReason> AdmissionController::find_process_refusal(Sessio
   for (const Member& member : members_) {
     if (member.kind != kind) continue;
     refusal = find_member_refusal(member);
-    if (!refusal) break;
+    if (!refusal && member.viewer_count + member.retry_count < member.cpu_viewer_limit) return std::nullopt;
+    refusal = refusal.value_or(SessionEndReason::kCpuFull);
   }
   return refusal;
 }
@@ -71,7 +72,7 @@ std::optional<SessionEndReason> AdmissionController::find_member_refusal(const M
       total.base_rate + total.packet_rate + (viewer_rate_ * static_cast<double>(total.waiting_count + 1));
   // A view that exceeds the whole uplink still gets its first ranks.
   if (member.is_edge && budget_.egress_rate && total.receiving_count + total.waiting_count > 0 &&
-      expected_rate > get_base_capacity() * kMaxAdmittedEgressShare)
+      expected_rate > get_base_capacity())
     return SessionEndReason::kEgressFull;
   if (member.viewer_count >= member.cpu_viewer_limit) return SessionEndReason::kCpuFull;
   return std::nullopt;
@@ -109,17 +110,21 @@ size_t AdmissionController::get_standby_count() const {
   return standby_count_;
 }
 
-double AdmissionController::record_cpu_use(size_t member_index, double cpu_share) {
+double AdmissionController::record_cpu_use(size_t member_index, double cpu_share, double base_cpu_share) {
   const std::scoped_lock lock(mutex_);
-  members_.at(member_index).cpu_share = cpu_share;
+  Member& member = members_.at(member_index);
+  member.cpu_share = cpu_share;
+  member.base_cpu_share = base_cpu_share;
   double total_share = 0;
-  for (const Member& member : members_) total_share += member.cpu_share;
+  for (const Member& other : members_)
+    total_share += other.kind == member.kind ? other.cpu_share : other.base_cpu_share;
   return std::min(total_share / core_count_, 1.0);
 }
 
-void AdmissionController::set_cpu_viewer_limit(size_t member_index, size_t viewer_count) {
+void AdmissionController::set_cpu_viewer_limit(size_t member_index, size_t viewer_count, size_t retry_count) {
   const std::scoped_lock lock(mutex_);
   members_.at(member_index).cpu_viewer_limit = viewer_count;
+  members_[member_index].retry_count = retry_count;
 }
 
 EgressGrant AdmissionController::request_egress(TimePoint now, size_t member_index, const EgressDemand& demand) {
@@ -187,8 +192,9 @@ SharedBudget AdmissionController::divide_budget(const Member& member, const Egre
       (std::min(rate, total.base_rate) * base_share) + (std::max(rate - total.base_rate, BitRate()) * upper_share);
   BitRate unused_rate = rate;
   for (const Member& other : members_) unused_rate -= &other == &member ? BitRate() : other.used_rate;
-  return {.rate = std::max(fair_rate, unused_rate),
-          .base_rate = (get_base_capacity() - total.packet_rate) * base_share};
+  // A SharedLimit aims a little below its budget, so an edge's is higher than the most that its layer 0 may take.
+  const BitRate base_capacity = get_base_capacity() * (member.is_edge ? kMaxBaseShare * kMaxBaseShare : 1);
+  return {.rate = std::max(fair_rate, unused_rate), .base_rate = (base_capacity - total.packet_rate) * base_share};
 }
 
 size_t AdmissionController::remove_excess_demand(TimePoint now, Member& member, const EgressDemand& total) {
@@ -202,7 +208,7 @@ size_t AdmissionController::remove_excess_demand(TimePoint now, Member& member, 
   EgressDemand& demand = member.demand;
   if (now < overload_start_time_ + kMaxOverloadDuration || demand.receiving_count == 0) return 0;
   const auto receiving_count = static_cast<double>(demand.receiving_count);
-  const double excess_share = 1 - (get_base_capacity() * kMaxAdmittedEgressShare / base_rate);
+  const double excess_share = 1 - (get_base_capacity() / base_rate);
   const size_t excess_count = std::min({static_cast<size_t>(std::ceil(receiving_count * excess_share)),
                                         demand.receiving_count, total.receiving_count - 1});
   // The next member must not end sessions for the same excess.

@@ -13,9 +13,6 @@
 
 namespace viewcast {
 
-// Newcomers are admitted until layer 0 takes this share of the uplink's budget.
-inline constexpr double kMaxAdmittedEgressShare = 0.93;
-
 // Of one member's outside sessions. Rates are those that the sessions' own links admit.
 struct EgressDemand {
   size_t receiving_count = 0;  // The sessions with a base_rate.
@@ -41,7 +38,7 @@ class AdmissionController {
 
   // Why the member would refuse an outside session.
   [[nodiscard]] std::optional<SessionEndReason> find_refusal(size_t member_index) const;
-  // Empty if any member for `kind` would admit one.
+  // For health checks. Empty if any member for `kind` would admit one, also after those that it has refused before.
   [[nodiscard]] std::optional<SessionEndReason> find_process_refusal(SessionKind kind) const;
   // Counts a viewer unless it returns a refusal. Only max_session_count applies to one that is not outside.
   [[nodiscard]] std::optional<SessionEndReason> admit_viewer(size_t member_index, bool is_outside);
@@ -52,10 +49,11 @@ class AdmissionController {
   void remove_standby();
   [[nodiscard]] size_t get_standby_count() const;
 
-  // `cpu_share` is the CPU time of the member's thread, in cores. Returns the used share of set_core_count's limit.
-  double record_cpu_use(size_t member_index, double cpu_share);
-  // The viewers for whom the member's thread has time.
-  void set_cpu_viewer_limit(size_t member_index, size_t viewer_count);
+  // `cpu_share` is the CPU time of the member's thread, in cores, and base_cpu_share the same without upper layers.
+  // Returns the used share of set_core_count's limit, without the upper layers of the other kind of viewers.
+  double record_cpu_use(size_t member_index, double cpu_share, double base_cpu_share);
+  // The viewers for whom the member's thread has time, and the refused ones that are yet to dial again.
+  void set_cpu_viewer_limit(size_t member_index, size_t viewer_count, size_t retry_count);
   // The whole grant counts as used until record_egress_use.
   EgressGrant request_egress(TimePoint now, size_t member_index, const EgressDemand& demand);
   // Returns the rate at which the member of an edge may send: its part of the line, in proportion to `rate`.
@@ -71,7 +69,9 @@ class AdmissionController {
     bool is_edge = false;
     size_t viewer_count = 0;
     size_t cpu_viewer_limit = SIZE_MAX;
+    size_t retry_count = 0;
     double cpu_share = 0;
+    double base_cpu_share = 0;
     EgressDemand demand;  // Its rates and used_rate are shares of the budget, which may exceed the frame bytes.
     BitRate used_rate;
   };

@@ -45,9 +45,12 @@ void add_session_demand(TimePoint now, const ViewerSession& session, EgressDeman
 
 void LoadLimiter::record_cpu_load(TimePoint now, double busy_share, double handshake_share, double cpu_share) {
   const double viewer_share = busy_share - handshake_share;
+  const double used_share = std::min(cpu_share, viewer_share);
+  const double work = totals_.compute_work(totals_.admitted_rate);
+  const double base_fraction = std::min((totals_.compute_work(totals_.all.base_rate) + 1) / (work + 1), 1.0);
   // Under a cgroup's quota, or with more threads than cores, the process is full before any of its threads.
   const double process_load =
-      context_.config.admission->record_cpu_use(member_index_, std::min(cpu_share, viewer_share));
+      context_.config.admission->record_cpu_use(member_index_, used_share, used_share * base_fraction);
   cpu_budget_.record_load(std::max(busy_share, process_load), totals_.admitted_rate, totals_.all.requested_rate);
   // A saturated loop has no time for more work, whatever its handshakes take.
   const double load = std::max({viewer_share, process_load, cpu_budget_.is_saturated() ? kMaxAdmittedLoad : 0});
@@ -59,7 +62,7 @@ void LoadLimiter::record_cpu_load(TimePoint now, double busy_share, double hands
   const Duration elapsed_time = std::max<Duration>(now - std::exchange(load_time_, now), 1ms);
   const double open_work = static_cast<double>(std::exchange(opened_session_count_, 0)) *
                            to_seconds(CpuCostModel::kOpenCost) / to_seconds(elapsed_time);
-  cpu_cost_.record_load(load, (totals_.compute_work(totals_.admitted_rate) * completed_share) + open_work);
+  cpu_cost_.record_load(load, (work * completed_share) + open_work);
   context_.is_cpu_busy = cpu_budget_.is_busy();
 }
 
@@ -100,7 +103,8 @@ void LoadLimiter::limit_viewers_by_cpu(TimePoint now, std::span<ViewerSession* c
     mean_viewer_limit_.reset();
   }
   context_.config.admission->set_cpu_viewer_limit(
-      member_index_, std::min(viewer_limit, static_cast<size_t>(mean_viewer_limit_.value_or(limit))));
+      member_index_, std::min(viewer_limit, static_cast<size_t>(mean_viewer_limit_.value_or(limit))),
+      context_.retry_pacer.count_pending_retries(now));
 }
 
 LoadLimiter::Totals LoadLimiter::sum_sessions(TimePoint now, std::span<ViewerSession* const> sessions) {

@@ -20,6 +20,10 @@ class RetryPacer {
     retry_time_ = std::clamp(retry_time_ + interval_, now, now + kMaxDelay);
     return retry_time_ - now;
   }
+  // The refused browsers whose time to dial again has not come yet.
+  [[nodiscard]] size_t count_pending_retries(TimePoint now) const {
+    return static_cast<size_t>((std::max(retry_time_, now) - now) / interval_);
+  }
 
  private:
   Duration interval_;

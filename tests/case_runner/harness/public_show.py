@@ -7,7 +7,6 @@ import re
 import resource
 import ssl
 import subprocess
-import sys
 import time
 from collections import Counter
 from dataclasses import dataclass, field
@@ -193,9 +192,6 @@ class Show:
     def wait_until_serving(self, index):
         wait_for_precondition(lambda: self.fetch_path(index, "/healthz")[0] == 200, f"edge {index} serves", 30)
 
-    def send_signal(self, name, signal_number):
-        self.processes[name].send_signal(signal_number)
-
     def fetch_path(self, index, path, token=None, timeout_s=5):
         """Returns the status code, the body and the Location header. The status code is 0 after a connection error."""
         connection = http.client.HTTPSConnection(
@@ -218,9 +214,6 @@ class Show:
         token = (self.get_edge_directory(index) / "token").read_text().strip()
         text = self.fetch_path(index, "/metrics", token, timeout_s)[1]
         return {name: float(value) for name, value in re.findall(r"^viewcast_edge_(.*) (\S+)$", text, re.MULTILINE)}
-
-    def count_browsers(self, index):
-        return int(self.read_metrics(index).get('viewers{kind="browser"}', -1))
 
     def create_tickets(self, count):
         options = ["--show", "test", "--url", self.edge_urls[0], "--expires", "2h", "--count", count]
@@ -257,22 +250,6 @@ class Show:
             )
         return [f"{prefix}-{shard_index}" for shard_index in range(len(cores))]
 
-    def start_native_viewers(
-        self, name, credential_path, ports, count, end_time_s, ranking, view_interval_s=0, cores=None
-    ):
-        self.start_process(
-            name,
-            cores,
-            *[sys.executable, "-B", Path(__file__).with_name("native_viewers.py"), credential_path, count, end_time_s],
-            *[",".join(ranking), view_interval_s, *(f"127.0.0.1:{port}" for port in ports)],
-        )
-
-    def collect_native_viewers(self, name):
-        """Waits for the process of start_native_viewers, and returns its counters for each second."""
-        if self.processes[name].wait() != 0:
-            raise RuntimeError(f"{name} exited with {self.processes[name].returncode}: {self.read_log(name)[-500:]}")
-        return [Counter(json.loads(line)) for line in (self.directory / f"{name}.out").read_text().splitlines()]
-
     def collect_audience(self, names):
         """Waits for the processes of start_audience, and returns the sums of their counters."""
         result = {key: Counter() for key in ("totals", "counts", "violations", "longest_gap_ms", "join_ms")}
@@ -286,28 +263,3 @@ class Show:
             for key, value in result.items():
                 result[key] = value + Counter(shard[key]) if isinstance(value, Counter) else max(value, shard[key])
         return result
-
-
-def limit_uplinks(uplinks):
-    """Each entry has a rate in Mbps, a queue length in milliseconds, and the source ports that share that line."""
-    commands = ["qdisc add dev lo root handle 1: htb default 999"]
-    for index, (rate_mbps, queue_ms, ports) in enumerate(uplinks, 1):
-        commands.append(
-            f"class add dev lo parent 1: classid 1:{index} htb rate {rate_mbps}mbit burst 64k quantum 60000"
-        )
-        commands.append(f"qdisc add dev lo parent 1:{index} bfifo limit {round(rate_mbps * 125 * queue_ms)}")
-        commands += [
-            f"filter add dev lo parent 1: protocol ip u32 match ip sport {port} 0xffff flowid 1:{index}"
-            for port in ports
-        ]
-    subprocess.run(["tc", "-batch", "-"], input="\n".join(commands) + "\n", text=True, check=True)
-
-
-def get_percentile(histogram, share):
-    """`histogram` has the number of samples for each number of milliseconds."""
-    total = 0
-    for value in sorted(map(int, histogram)):
-        total += histogram[str(value)]
-        if total >= share * sum(histogram.values()):
-            return value
-    return None

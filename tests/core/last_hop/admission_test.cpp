@@ -111,7 +111,7 @@ TEST(EdgeAdmission, OneThreadMayUseTheWholeUplink) {
 
 TEST(EdgeAdmission, EveryThreadGetsLayer0BeforeAnyGetsAnUpperLayer) {
   EdgeProcess edge(2);
-  edge.set_egress_rate(kViewerBaseRate * 10);
+  edge.set_egress_rate(kViewerBaseRate * 9.01);
   edge.add_viewers(0, 2);
   edge.run_for(1s);
   edge.add_viewers(1, 7);
@@ -132,7 +132,7 @@ TEST(EdgeAdmission, ALayerThatExceedsAThreadsShareOfTheUplinkIsSentToSome) {
 TEST(EdgeAdmission, TheNewestOfAnEarlyAudienceThatExceedsTheUplinkAreEndedOnce) {
   EdgeProcess edge(2);
   edge.set_publishing(false);
-  edge.set_egress_rate(kViewerBaseRate * 11);
+  edge.set_egress_rate(kViewerBaseRate * 10.5);
   edge.add_viewers(0, 15);
   edge.add_viewers(1, 15);
   edge.run_for(15s);
@@ -222,6 +222,30 @@ TEST(EdgeAdmission, TheProcessIsFullOnlyIfEveryThreadIs) {
   edge.run_for(8s);
   EXPECT_EQ(edge.threads[0]->last_hop.find_refusal(), SessionEndReason::kCpuFull);
   EXPECT_EQ(edge.find_refusal(), std::nullopt);
+}
+
+TEST(EdgeAdmission, TheProcessStaysFullWhileRefusedBrowsersWillTakeItsRoom) {
+  EdgeProcess edge(1);
+  Show& thread = *edge.threads[0];
+  edge.cpu_cost = 1;
+  edge.add_viewers(0, 10);
+  edge.run_for(5s);
+  for (int count = 0; count < 300; ++count)
+    std::ignore = thread.last_hop.encode_refusal(thread.get_time(), SessionEndReason::kCpuFull);
+  edge.run_for(1s);
+  EXPECT_EQ(thread.last_hop.find_refusal(), std::nullopt);
+  EXPECT_EQ(edge.find_refusal(), SessionEndReason::kCpuFull);
+  edge.run_for(3s);
+  EXPECT_EQ(edge.find_refusal(), std::nullopt);
+}
+
+TEST(EdgeAdmission, TheBrowsersUpperLayersExcludeNoNativeViewer) {
+  AdmissionController admission;
+  admission.set_core_count(1);
+  const size_t browser_index = admission.add_member({.session_kind = SessionKind::kStream});
+  const size_t native_index = admission.add_member({.session_kind = SessionKind::kDatagram});
+  EXPECT_EQ(admission.record_cpu_use(browser_index, 0.875, 0.5), 0.875);
+  EXPECT_EQ(admission.record_cpu_use(native_index, 0.125, 0.125), 0.625);
 }
 
 TEST(EdgeAdmission, ThreadsShareACpuQuota) {
