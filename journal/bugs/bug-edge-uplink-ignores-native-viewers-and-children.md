@@ -6,4 +6,4 @@
 - **Cause.** Browsers had 90% of the uplink, children 100%, and native viewers no limit.
 - **Fix.** The `Edge` sets one budget for both kinds of viewers from what its children take, and sends are paced near the limit
   ([design](../edge-admission.md)). A refused native viewer's streams now stand refused for `bandwidth`, not as `unreachable`.
-- **Tests.** `EdgeUplink.*`.
+- **Tests.** `EdgeUplink.*`, and `load/edge_limits_browsers_by_its_uplink`.

@@ -6,9 +6,9 @@
 namespace viewcast {
 namespace {
 
-// Loads of the event loop with layer 0 only. Newcomers are admitted up to the first, which leaves time for handshakes
-// and health checks. A loop that is saturated above the second ends viewers.
-constexpr double kMaxAdmittedLoad = 0.85;
+// Loads of the event loop with layer 0 only. Newcomers are admitted up to the first, which leaves the fifth of the time
+// that an EventLoop gives to a crowd's handshakes. A loop that is saturated above the second ends viewers.
+constexpr double kMaxAdmittedLoad = 0.8;
 constexpr double kMaxBaseLoad = 0.93;
 // Upper layers may raise the load by this multiple of the load that is left for newcomers. So they take all idle time
 // of a loop that has room, and none of a full one, which needs that time for its refusals.

@@ -167,7 +167,7 @@ TEST(EdgeAdmission, ASteadyOverloadOfCpuTimeEndsNoViewerAndIsAlwaysReported) {
       EXPECT_EQ(edge.find_refusal(), SessionEndReason::kCpuFull);
     }
   }
-  EXPECT_THAT(edge.threads[0]->viewers.size(), testing::AllOf(testing::Ge(16), testing::Le(18)));
+  EXPECT_THAT(edge.threads[0]->viewers.size(), testing::AllOf(testing::Ge(15), testing::Le(17)));
   EXPECT_EQ(edge.count_served_viewers(), edge.threads[0]->viewers.size());
 }
 
@@ -194,7 +194,7 @@ TEST(EdgeAdmission, AnEarlyAudienceIsLimitedByTheCpuTimeThatItsFramesWillTake) {
   edge.set_publishing(true);
   edge.run_for(10s);
   const size_t served_count = edge.count_served_viewers();
-  EXPECT_THAT(served_count, testing::AllOf(testing::Ge(15), testing::Le(20)));
+  EXPECT_THAT(served_count, testing::AllOf(testing::Ge(14), testing::Le(20)));
   EXPECT_EQ(served_count + edge.count_ended_viewers(SessionEndReason::kCpuFull), edge.threads[0]->viewers.size());
 }
 
@@ -257,7 +257,8 @@ TEST(EdgeAdmission, ThreadsShareACpuQuota) {
     edge.run_for(1s);
   }
   EXPECT_EQ(edge.find_refusal(), SessionEndReason::kCpuFull);
-  EXPECT_THAT(edge.count_served_viewers(), testing::AllOf(testing::Ge(15), testing::Le(20)));
+  // 16 viewers take 80% of the quota, and each thread rounds its limit down.
+  EXPECT_THAT(edge.count_served_viewers(), testing::AllOf(testing::Gt(12), testing::Le(17)));
   EXPECT_EQ(edge.count_ended_viewers(SessionEndReason::kCpuFull), 0);
 }
 

@@ -1,7 +1,7 @@
 """An edge whose uplink is 30% used refuses half of each view as uplink_full.
 
 The edge states uplink_mbps = 400 and has 8 threads, the default on 8 cores. Two spectators each rank 4 streams of
-15 Mbps, the rate in the brief. docs/public-show.md: "Browsers get 90% of it as frames". The control sets threads = 1.
+15 Mbps, the rate in the brief. The control sets threads = 1.
 """
 
 import time
