@@ -68,11 +68,12 @@ std::optional<SessionEndReason> AdmissionController::find_member_refusal(const M
   for (const Member& other : members_) viewer_count += other.kind == member.kind ? other.viewer_count : 0;
   if (viewer_count >= member.max_session_count) return SessionEndReason::kSessionLimit;
   const EgressDemand total = sum_demand();
+  const size_t session_count = total.receiving_count + total.waiting_count;
   const BitRate expected_rate =
-      total.base_rate + total.packet_rate + (viewer_rate_ * static_cast<double>(total.waiting_count + 1));
+      total.base_rate + (stream_rate_ * (total.get_ranking_length() * static_cast<double>(total.waiting_count + 1))) +
+      (total.packet_rate * (1 + (1 / static_cast<double>(std::max<size_t>(session_count, 1)))));
   // A view that exceeds the whole uplink still gets its first ranks.
-  if (member.is_edge && budget_.egress_rate && total.receiving_count + total.waiting_count > 0 &&
-      expected_rate > get_base_capacity())
+  if (member.is_edge && budget_.egress_rate && session_count > 0 && expected_rate > get_base_capacity())
     return SessionEndReason::kEgressFull;
   if (member.viewer_count >= member.cpu_viewer_limit) return SessionEndReason::kCpuFull;
   return std::nullopt;
@@ -168,6 +169,9 @@ EgressDemand AdmissionController::sum_demand() const {
   for (const Member& member : members_) {
     total.receiving_count += member.demand.receiving_count;
     total.waiting_count += member.demand.waiting_count;
+    total.stream_count += member.demand.stream_count;
+    total.ranking_count += member.demand.ranking_count;
+    total.ranked_stream_count += member.demand.ranked_stream_count;
     total.base_rate += member.demand.base_rate;
     total.requested_rate += member.demand.requested_rate;
     total.packet_rate += member.demand.packet_rate;
@@ -200,8 +204,8 @@ SharedBudget AdmissionController::divide_budget(const Member& member, const Egre
 size_t AdmissionController::remove_excess_demand(TimePoint now, Member& member, const EgressDemand& total) {
   const BitRate base_rate = total.base_rate + total.packet_rate;
   if (total.receiving_count > 0) {
-    const BitRate mean_rate = base_rate / static_cast<double>(total.receiving_count);
-    viewer_rate_ = now < excess_time_ + kPeakRateLifetime ? std::max(viewer_rate_, mean_rate) : mean_rate;
+    const BitRate mean_rate = total.get_stream_rate();
+    stream_rate_ = now < excess_time_ + kPeakRateLifetime ? std::max(stream_rate_, mean_rate) : mean_rate;
   }
   const bool is_overloaded = total.receiving_count > 1 && base_rate > get_base_capacity() * kMaxBaseShare;
   overload_start_time_ = is_overloaded ? std::min(overload_start_time_, now) : kNever;

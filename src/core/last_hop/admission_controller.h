@@ -15,11 +15,22 @@ namespace viewcast {
 
 // Of one member's outside sessions. Rates are those that the sessions' own links admit.
 struct EgressDemand {
-  size_t receiving_count = 0;  // The sessions with a base_rate.
-  size_t waiting_count = 0;    // Those that are expected to get one.
-  BitRate base_rate;           // Of layer 0.
-  BitRate requested_rate;      // Of all layers.
-  BitRate packet_rate;         // Of data tracks.
+  size_t receiving_count = 0;      // The sessions with a base_rate.
+  size_t waiting_count = 0;        // Those that are expected to get one.
+  BitRate base_rate;               // Of layer 0.
+  BitRate requested_rate;          // Of all layers.
+  BitRate packet_rate;             // Of data tracks.
+  size_t stream_count = 0;         // That base_rate sums.
+  size_t ranking_count = 0;        // Of the receiving and the waiting sessions, those with a ranking.
+  size_t ranked_stream_count = 0;  // In those rankings.
+
+  // A rate is expected for each stream, so that one viewer's wide view does not stand for all the waiting ones.
+  [[nodiscard]] BitRate get_stream_rate() const {
+    return base_rate / static_cast<double>(std::max<size_t>(stream_count, 1));
+  }
+  [[nodiscard]] double get_ranking_length() const {
+    return static_cast<double>(ranked_stream_count) / static_cast<double>(std::max<size_t>(ranking_count, 1));
+  }
 };
 
 struct EgressGrant {
@@ -88,7 +99,7 @@ class AdmissionController {
   LastHopBudget budget_;
   double core_count_ = std::numeric_limits<double>::infinity();
   size_t standby_count_ = 0;
-  BitRate viewer_rate_;                     // The expected base_rate and packet_rate of one viewer.
+  BitRate stream_rate_;                     // The expected rate of layer 0 of one stream.
   TimePoint excess_time_ = kDistantPast;    // When viewers were last ended.
   TimePoint overload_start_time_ = kNever;  // Since when layer 0 has not fitted.
 };

@@ -36,6 +36,11 @@ void add_session_demand(TimePoint now, const ViewerSession& session, EgressDeman
   } else if (!session.is_paused && (has_ranking || now < session.open_time + kMaxRankingDelay)) {
     ++demand.waiting_count;
   }
+  if (has_ranking && !session.is_paused) {
+    ++demand.ranking_count;
+    demand.ranked_stream_count += session.request->ranking.size();
+  }
+  demand.stream_count += session.base_stream_count;
   demand.base_rate += session.link_base_rate;
   demand.requested_rate += session.link_admitted_rate;
   demand.packet_rate += session.link_demand.packet_rate;
@@ -140,10 +145,11 @@ void LoadLimiter::end_newest_sessions(TimePoint now, std::span<ViewerSession* co
 size_t LoadLimiter::compute_viewer_limit() const {
   constexpr double kMaxViewerLimit = 1e9;
   const EgressDemand& demand = totals_.all;
-  const BitRate viewer_rate = demand.base_rate / static_cast<double>(std::max<size_t>(demand.receiving_count, 1));
+  const BitRate viewer_rate = demand.get_stream_rate() * demand.get_ranking_length();
   const size_t expected_count = demand.receiving_count + demand.waiting_count;
-  const double expected_work = CpuCostModel::compute_work(totals_.session_count, expected_count,
-                                                          viewer_rate * static_cast<double>(expected_count));
+  const double expected_work =
+      CpuCostModel::compute_work(totals_.session_count, expected_count,
+                                 demand.base_rate + (viewer_rate * static_cast<double>(demand.waiting_count)));
   const double spare_count =
       (cpu_cost_.get_max_work(kMaxAdmittedLoad) - expected_work) / CpuCostModel::compute_work(1, 1, viewer_rate);
   return static_cast<size_t>(

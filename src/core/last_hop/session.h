@@ -135,6 +135,7 @@ struct ViewerSession {
   std::vector<std::pair<StreamId, StreamAudience>> demand;  // As reported.
   BitRate link_admitted_rate;                               // link_demand.admitted_rate without the shared budgets.
   BitRate link_base_rate;                                   // Of link_admitted_rate, that of layer 0.
+  size_t base_stream_count = 0;                             // The streams that link_base_rate sums.
   BitRate base_rate;                                        // Of link_demand.admitted_rate, that of layer 0.
   AddressLocation address_location = AddressLocation::kOutside;
   uint64_t refusal_count = 0;

@@ -100,6 +100,7 @@ void ViewService::remove_view(ViewerSession& session) {
   session.link_demand = {};
   session.link_admitted_rate = {};
   session.link_base_rate = {};
+  session.base_stream_count = 0;
   session.base_rate = {};
   update_demand(session);
 }
@@ -139,11 +140,15 @@ void ViewService::update_view(TimePoint now, ViewerSession& session) {
   apply_shared_limits(session);
   session.link_admitted_rate = {};
   session.link_base_rate = {};
+  session.base_stream_count = 0;
   session.link_demand.admitted_rate = {};
   session.base_rate = {};
   for (const LayerClaim& claim : claims_) {
     session.link_admitted_rate += claim.rate;
-    if (claim.class_index < kFirstUpperLayerClass) session.link_base_rate += claim.rate;
+    if (claim.class_index < kFirstUpperLayerClass && claim.rate > BitRate()) {
+      session.link_base_rate += claim.rate;
+      ++session.base_stream_count;
+    }
     if (claim.layer >= get_admitted_count(*claim.entry)) continue;
     session.link_demand.admitted_rate += claim.rate;
     if (claim.class_index < kFirstUpperLayerClass) session.base_rate += claim.rate;

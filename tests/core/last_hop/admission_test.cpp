@@ -157,6 +157,25 @@ TEST(EdgeAdmission, ViewersWhoJoinWhileTheStudioIsOffTheAirCountWithTheEarlierRa
   EXPECT_EQ(edge.threads[0]->viewers.size(), 6);
 }
 
+TEST(EdgeAdmission, NeitherAWideViewNorTheOthersSoundCountsForEachWaitingViewer) {
+  AdmissionController admission;
+  const size_t index = admission.add_member({.is_edge = true});
+  admission.set_budget({.egress_rate = BitRate::from_mbps(200)});
+  // 200 viewers wait for 4 streams each, and one receives 32 streams of 0.15 Mbps. All have 0.1 Mbps of sound.
+  EgressDemand demand{.receiving_count = 1,
+                      .waiting_count = 200,
+                      .base_rate = BitRate::from_mbps(4.8),
+                      .requested_rate = BitRate::from_mbps(4.8),
+                      .packet_rate = BitRate::from_mbps(20.1),
+                      .stream_count = 32,
+                      .ranking_count = 201,
+                      .ranked_stream_count = 832};
+  admission.request_egress(TimePoint(), index, demand);
+  EXPECT_EQ(admission.find_refusal(index), std::nullopt);
+  admission.set_budget({.egress_rate = BitRate::from_mbps(140)});
+  EXPECT_EQ(admission.find_refusal(index), SessionEndReason::kEgressFull);
+}
+
 TEST(EdgeAdmission, ASteadyOverloadOfCpuTimeEndsNoViewerAndIsAlwaysReported) {
   EdgeProcess edge(1);
   edge.cpu_cost = 1;

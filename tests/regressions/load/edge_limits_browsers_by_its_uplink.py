@@ -1,7 +1,7 @@
 """Spectators who join before the cameras start overfill an edge's uplink, and all of them lose layer 0.
 
-The edge states uplink_mbps = 14, which carries layer 0 for 20 of the 40 spectators. Those must be served, and the others
-turned away for lack of bandwidth. The control states 100 Mbps.
+The edge states uplink_mbps = 14, which carries layer 0 for 20 of the 40 spectators. Those must be served, and the
+others turned away for lack of bandwidth. The control states 100 Mbps.
 """
 
 import time
