@@ -5,6 +5,7 @@
 
 #include "core/browser_viewer/browser_viewer.h"
 #include "core/browser_viewer/server_dialer.h"
+#include "core/browser_viewer/stall_estimator.h"
 
 namespace viewcast {
 
@@ -44,6 +45,8 @@ class BrowserClient final : BrowserSockets, SocketOpener {
   [[nodiscard]] const std::string& get_site_name() const { return site_name_; }
   // As the server that accepted it last has listed them.
   [[nodiscard]] const std::vector<std::string>& get_site_urls() const { return site_urls_; }
+  // Why the servers refuse the client. Unlike the refusals of streams, it needs no core.
+  [[nodiscard]] std::optional<DialRefusal> find_refusal() const { return dialer_.find_refusal(); }
   [[nodiscard]] bool has_edges() const { return dialer_.has_edges(); }
   // Another viewer has taken over its ticket. It then closes its sockets, and opens none again.
   [[nodiscard]] bool is_replaced() const { return dialer_.is_stopped(); }
@@ -52,7 +55,9 @@ class BrowserClient final : BrowserSockets, SocketOpener {
   void send_message(PeerId socket, ByteSpan message) override { host_.send_message(socket, message); }
   void on_hello(PeerId socket, const StreamHello& hello) override;
   void on_move_request(PeerId socket, const StreamHello& hello) override;
-  void on_end(PeerId socket, const StreamHello& hello, SessionEndReason reason) override;
+  void on_parent_state(PeerId socket, bool has_parent) override;
+  void on_starvation(PeerId socket, Duration starvation) override { dialer_.record_starvation(socket, starvation); }
+  void on_end(PeerId socket, const StreamHello& hello, SessionEndReason reason, Duration retry_delay) override;
   void open_socket(PeerId socket, const std::string& url) override { host_.open_socket(socket, url); }
   void close_socket(TimePoint now, PeerId socket) override;
   void activate_socket(TimePoint now, PeerId socket) override { viewer_.activate_socket(now, socket); }
@@ -63,6 +68,8 @@ class BrowserClient final : BrowserSockets, SocketOpener {
   std::string site_name_;
   std::vector<std::string> site_urls_;
   TimePoint receive_time_;
+  StallEstimator stall_estimator_;
+  TimePoint due_time_ = kNever;  // As advance last returned it.
 };
 
 }  // namespace viewcast

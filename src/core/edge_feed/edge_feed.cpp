@@ -121,7 +121,8 @@ bool EdgeFeed::update_children(TimePoint now, const FeedState& state) {
     if (has_new_demand_) transport_.set_probing(peer, is_fed(peer));
     if (has_new_demand_ && !is_fed(peer)) release_streams(peer, child);
     EdgeOffer offer = state.offer;
-    offer.is_available &= child.has_slot || has_free_slot(child);
+    offer.is_available &=
+        (child.has_slot || has_free_slot(child)) && now <= transport_.get_last_receive_time(peer) + kOfferTimeout;
     offer.sibling_count = static_cast<uint16_t>(slot_counts[0] + slot_counts[1] - (child.has_slot ? 1 : 0));
     if (offer == child.sent_offer) continue;
     transport_.set_state(now, peer, Topic::kEdgeOffer, encode_message(offer));
@@ -207,11 +208,11 @@ void EdgeFeed::admit_layers(TimePoint now) {
     }
     return uplink_budget.admitted_rate;
   };
-  const BitRate base_rate = admit_range(0, 1, std::max(uplink.idle_rate, uplink.reserved_rate));
-  admit_range(1, kMaxLayerCount, uplink.idle_rate - base_rate);
-  used_reserved_rate_ = std::min(base_rate, uplink.reserved_rate);
+  base_rate_ = admit_range(0, 1, std::max(uplink.idle_rate, uplink.reserved_rate));
+  total_rate_ = base_rate_ + admit_range(1, kMaxLayerCount, uplink.idle_rate - base_rate_);
+  used_reserved_rate_ = std::min(base_rate_, uplink.reserved_rate);
   is_uplink_shared_ = uplink.reserved_rate < uplink.capacity;
-  exceeds_reserved_rate_ = base_rate > uplink.reserved_rate;
+  exceeds_reserved_rate_ = base_rate_ > uplink.reserved_rate;
   for (const Request& request : requests) {
     const bool fits = request.stream->refusal.cause == RefusalCause::kNone;
     const auto admitted_count = static_cast<uint8_t>(fits ? kMaxLayerCount : request.layer_count);

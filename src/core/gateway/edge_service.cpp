@@ -19,12 +19,16 @@ constexpr Duration kJointRequestLifetime = 500ms;
 constexpr float kKeyframeWeight = 0.1F;
 // Longer than the heartbeat interval of an idle link.
 constexpr Duration kIsolationTimeout = 1500ms;
+// On an idle link, a heartbeat is acknowledged by the other site's next one. A site that gets no packet sends no
+// stream.
+constexpr Duration kAcknowledgmentTimeout = 3s;
 
 }  // namespace
 
-EdgeService::EdgeService(GatewayContext& context, const ViewerService& viewers, const TrackMonitor& monitor,
-                         KeyframeRouter& keyframes)
+EdgeService::EdgeService(GatewayContext& context, const CameraService& cameras, const ViewerService& viewers,
+                         const TrackMonitor& monitor, KeyframeRouter& keyframes)
     : context_(context),
+      cameras_(cameras),
       viewers_(viewers),
       monitor_(monitor),
       keyframes_(keyframes),
@@ -67,7 +71,7 @@ void EdgeService::receive_keyframe_request(TimePoint now, PeerId peer, const Key
 
 void EdgeService::update_demand(TimePoint now) {
   if (isolation_timer_.poll_expiry(now)) is_isolated_ = !receives_other_site(now);
-  const bool is_studio = !context_.config.layout.cameras.empty();
+  const bool is_studio = !context_.expected_camera_indexes.empty() || !cameras_.list_camera_indexes().empty();
   const bool has_new_demand =
       feed_.update_children(now, {.offer = {.is_available = true,
                                             .origin_name = context_.config.layout.site_name,
@@ -109,7 +113,8 @@ std::vector<EdgeReceiverStatus> EdgeService::list_receivers(
 bool EdgeService::receives_other_site(TimePoint now) const {
   return std::ranges::any_of(context_.peers, [&](const auto& entry) {
     return entry.second.kind == PeerKind::kRemoteGateway &&
-           now < context_.transport.get_last_receive_time(entry.first) + kIsolationTimeout;
+           now < context_.transport.get_last_receive_time(entry.first) + kIsolationTimeout &&
+           now < context_.transport.get_acknowledged_send_time(entry.first) + kAcknowledgmentTimeout;
   });
 }
 

@@ -7,6 +7,7 @@
 #include "core/base/lan_evidence.h"
 #include "core/last_hop/last_hop.h"
 #include "core/last_hop/link_budget.h"
+#include "core/last_hop/retry_pacer.h"
 #include "core/last_hop/source_table.h"
 #include "core/last_hop/viewer_clock_bound.h"
 #include "core/wire/page_track_kinds.h"
@@ -52,6 +53,7 @@ struct ViewEntry {
 struct DataSubscription {
   DataSource* source = nullptr;
   uint64_t next_index = 0;
+  size_t listener_index = 0;  // Into source->listeners.
 };
 
 // The states that a session can be due, in the order of sending.
@@ -81,6 +83,7 @@ struct StreamLink {
   Duration mark_interval{};              // Of messages with frames, without pacing.
   TimePoint marker_time = kDistantPast;  // Of the newest paced message without frames or padding.
   bool is_move_due = false;
+  bool has_stated_parent = true;  // What the viewer knows of LastHopContext::has_parent.
 
   // A batch is due when the oldest of the tracks' newest captures has passed this one.
   TimePoint sent_frontier = kDistantPast;
@@ -105,8 +108,9 @@ struct ViewerSession {
   bool is_due = false;                // It is in the list of the sessions to examine.
   bool is_ready = false;              // The host knows that it has output.
   bool is_view_stale = false;
-  bool is_paused = false;   // The viewer is silent, so the session has no demand.
-  bool is_standby = false;  // An edge's stream session whose viewer has requested nothing yet.
+  bool is_paused = false;    // The viewer is silent, so the session has no demand.
+  bool is_standby = false;   // An edge's stream session whose viewer has requested nothing yet.
+  bool is_admitted = false;  // The AdmissionController counts it as a viewer, and otherwise as a standby.
   SessionPhase phase = SessionPhase::kOpening;
   LocationState location = LocationState::kOutside;
   std::bitset<static_cast<size_t>(SessionState::kCount)> due_states;
@@ -130,6 +134,8 @@ struct ViewerSession {
   ByteVector encoded_status;
   std::vector<std::pair<StreamId, StreamAudience>> demand;  // As reported.
   BitRate link_admitted_rate;                               // link_demand.admitted_rate without the shared budgets.
+  BitRate link_base_rate;                                   // Of link_admitted_rate, that of layer 0.
+  size_t base_stream_count = 0;                             // The streams that link_base_rate sums.
   BitRate base_rate;                                        // Of link_demand.admitted_rate, that of layer 0.
   AddressLocation address_location = AddressLocation::kOutside;
   uint64_t refusal_count = 0;
@@ -186,6 +192,8 @@ struct LastHopContext {
   LastHopConfig config;
   SiteId site = SiteId::kNone;
   SourceTable sources;
+  RetryPacer retry_pacer{config.core_share};
+  bool has_parent = true;
   std::vector<ViewerSession*> due_sessions;
   LastHopReport report;
   LastHopStatistics statistics;  // Only its totals.

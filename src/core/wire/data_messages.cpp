@@ -23,7 +23,8 @@ bool is_valid_route(const DataRoute& route) {
   };
   return !route.descriptor.find_error() && is_valid_clock_error(route.delay) && route.path.size() <= kMaxDataHopCount &&
          is_valid_clock_error(route.backup_delay) && route.backup_path.size() <= kMaxDataHopCount &&
-         route.ended_epochs.size() <= kMaxEndedEpochCount && std::ranges::all_of(route.ended_epochs, is_valid_epoch);
+         route.ended_epochs.size() <= kMaxEndedEpochCount && std::ranges::all_of(route.ended_epochs, is_valid_epoch) &&
+         (!route.merged_epoch || is_valid_epoch(route.merged_epoch->epoch));
 }
 
 }  // namespace
@@ -34,6 +35,10 @@ DataTrackId make_data_track_id(std::string_view site_name, std::string_view trac
     if (letter >= 'A' && letter <= 'Z') letter = static_cast<char>(letter - 'A' + 'a');
   }
   return id;
+}
+
+bool has_valid_names(std::span<const DataTrackId> tracks) {
+  return std::ranges::all_of(tracks, is_valid_name, &DataTrackId::name);
 }
 
 bool matches_data_pattern(const std::set<DataTrackId>& patterns, const DataTrackId& track) {
