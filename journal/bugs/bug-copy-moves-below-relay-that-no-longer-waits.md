@@ -5,7 +5,8 @@
   sites, and freed no copy.
 - **Cause.** The source's grant listed the relay as waiting. The relay withdrew its request, but the changed list was not urgent,
   and on a thin uplink such changes wait for hundreds of milliseconds.
-- **Fix.** An answer that drops a waiting relay leaves at once.
+- **Fix.** An answer that drops a withdrawn relay leaves at once. Doing so for a granted relay too kept 3 of the 200 `RandomForest`
+  networks from coming to rest in time; two of them were waiting for the draw of a move for speed.
 - **Test.** That schedule.
 - **Open.** The withdrawal of a standing request is not urgent either. The schedule still failed 3 of 12 runs whose first packets
   were a few bytes longer, instead of 6. Its lowest rank misses a third of its frames behind two full uplinks, with or without the

@@ -59,12 +59,13 @@ bool has_new_verdict(const SiteState& site, const TreeNode& node, const ChildReq
          (state != sent_state && (is_camera_fault(site, node, state) || is_camera_fault(site, node, sent_state)));
 }
 
-// A child that moved below such a relay would displace another track with its double bid, and free no copy.
-bool has_lost_waiting_relay(const Answer& answer, const std::vector<Answer>& sent_answers) {
-  const auto sent = std::ranges::find(sent_answers, answer.request_id, &Answer::request_id);
-  return answer.verdict == Verdict::kGranted && sent != sent_answers.end() &&
+// Whether the sent grant lists a waiting relay that has withdrawn its request. A child that moved below it would
+// displace another track with its double bid, and free no copy.
+bool lists_withdrawn_relay(const TreeNode& node, const ChildRequest& child, const std::vector<Answer>& sent_answers) {
+  const auto sent = std::ranges::find(sent_answers, child.request.id, &Answer::request_id);
+  return sent != sent_answers.end() && sent->verdict == Verdict::kGranted &&
          std::ranges::any_of(sent->referrals, [&](const Referral& relay) {
-           return std::ranges::count(answer.referrals, relay.site, &Referral::site) == 0;
+           return std::ranges::count(node.child_requests, relay.site, &ChildRequest::child) == 0;
          });
 }
 
@@ -183,7 +184,7 @@ void Outbox::collect_peerings() {
       const std::vector<Answer>& sent_answers = channel.sent_peering.answers;
       channel.peering.answers.push_back(make_answer(site_, node, child));
       channel.has_new_verdict = channel.has_new_verdict || has_new_verdict(site_, node, child, sent_answers) ||
-                                has_lost_waiting_relay(channel.peering.answers.back(), sent_answers);
+                                lists_withdrawn_relay(node, child, sent_answers);
       channel.use.is_in_use = channel.use.is_in_use || child.is_admitted() ||
                               site_.neighbors.at(child.child).requests_adverts.value_or(true);
     }
