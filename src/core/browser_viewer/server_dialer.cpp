@@ -309,13 +309,15 @@ TimePoint ServerDialer::replace_edge(TimePoint now) {
   }
   if (attempt_count >= kMaxAttemptCount) return kNever;
   if (now < attempt_time) return attempt_time;
-  if (const std::optional<size_t> server = draw_edge(now)) dial_server(now, *server);
+  if (const std::optional<size_t> server = draw_edge(now)) dial_server(now, *server, Phase::kOnTrial);
   return now + (kAttemptStagger / 2);
 }
 
 void ServerDialer::conclude_trial(TimePoint now) {
-  Connection* trial = find_connection(Phase::kOnTrial);
-  if (trial == nullptr || trial->answer_time == kNever) return;
+  const auto trial = std::ranges::find_if(connections_, [](const Connection& connection) {
+    return connection.phase == Phase::kOnTrial && connection.answer_time != kNever;
+  });
+  if (trial == connections_.end()) return;
   const Connection* current = find_healthy_edge(now);
   const Connection* standby = find_connection(Phase::kStandby);
   // Two URLs may lead to one edge.
@@ -324,7 +326,7 @@ void ServerDialer::conclude_trial(TimePoint now) {
   if (current == nullptr || (trial->has_parent && (!current->has_parent || is_trial_better(*current, *trial)))) {
     trial->phase = Phase::kAccepted;
     // The viewers' trials are spread already, so the one for a standby may follow the handover.
-    trial_time_ = now + kHandoverTime;
+    if (current != nullptr) trial_time_ = now + kHandoverTime;
     return opener_.activate_socket(now, trial->socket);
   }
   if (standby != nullptr &&
@@ -385,9 +387,11 @@ TimePoint ServerDialer::dial_edges(TimePoint now) {
     return replace_edge(now);
   }
   const Connection current = *healthy;
+  size_t trial_count = 0;
   for (size_t index = connections_.size(); index-- > 0;) {
     const Connection& other = connections_[index];
-    if (other.socket == current.socket || other.phase == Phase::kOnTrial || other.phase == Phase::kStandby) continue;
+    if (other.socket == current.socket || other.phase == Phase::kStandby) continue;
+    if (other.phase == Phase::kOnTrial && ++trial_count == 1) continue;
     const bool is_handover = other.is_accepted() && other.answer_time < current.answer_time &&
                              now < current.answer_time + kHandoverTime &&
                              now < other.timeout_time - kSilenceTimeout + kEdgeSilenceTimeout;

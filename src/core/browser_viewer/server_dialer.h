@@ -6,8 +6,8 @@
 // With edges, one connection has the view. Soon after it has joined, the dialer dials other edges on trial. It moves to
 // one whose handshake is clearly faster, and otherwise keeps the fastest as its standby, which gets no view. When the
 // edge in use closes, is silent or asks the viewer to move, the dialer activates the standby, so the move needs no
-// handshake. If that does not answer, it dials random other edges until one accepts. Only then does it close the old
-// one.
+// handshake. If that does not answer, it dials random other edges on trial until one accepts. Only then does it close
+// the old one. If the old one recovers first, the newest trial continues, and may become the standby.
 //
 // An edge that has lost its parent keeps its viewers, since the other edges have often lost the same origin. The dialer
 // leaves it only for a standby that has a parent, and meanwhile searches for such a standby with trials. It also moves

@@ -210,6 +210,19 @@ TEST(ServerDialer, DialsAnotherEdgeIfItsStandbyIsLostToo) {
   EXPECT_LE(space.wait_for_other_server(index), 550ms);
 }
 
+TEST(ServerDialer, ShortSilencesOfItsEdgeDoNotRestartTheHandshakeWithAnother) {
+  MockSpace space(2, /*has_edges=*/true);
+  space.servers[1].handshake_time = 5s;
+  space.run_for(200ms);
+  for (int index = 0; index < 6; ++index) {
+    space.servers[0].state = ServerState::kFrozen;
+    space.run_for(400ms);
+    space.servers[0].state = ServerState::kUp;
+    space.run_for(200ms);
+  }
+  EXPECT_EQ(space.dial_count, 2);
+}
+
 TEST(ServerDialer, ReplacesAStandbyThatDrainsOrFreezes) {
   for (const ServerState state : {ServerState::kDraining, ServerState::kFrozen}) {
     MockSpace space(3, /*has_edges=*/true);
