@@ -38,7 +38,6 @@ nlohmann::json run_spectators(const LoadPlan& plan, uint32_t shard_index) {
             {"sent_messages", record.sent_message_count}}},
           {"latency_ms", record.latency.format_counts()},
           {"join_ms", record.join_time.format_counts()},
-          {"longest_unexplained_gap_ms", record.longest_unexplained_gap.format_counts()},
           {"answer_ms", record.answer_time.format_counts()},
           {"longest_gap_ms", record.longest_gap.format_counts()},
           {"studio_latency_ms", studio_latencies},

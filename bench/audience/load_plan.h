@@ -49,7 +49,6 @@ struct LoadRecord {
   DurationHistogram join_time;    // From the first connection attempt to the first instant, of the burst's spectators.
   DurationHistogram answer_time;  // Likewise to the first instant or refusal of a full server, of all spectators.
   DurationHistogram longest_gap;  // Between two instants, one sample for each spectator.
-  DurationHistogram longest_unexplained_gap;  // The same without the time in which a full server's refusal stands.
   std::map<uint16_t, DurationHistogram> latency_by_studio;  // Of each frame in the window.
   std::map<std::string, TimePoint> last_message_times;      // By the edge's URL.
   nlohmann::json spectators = nlohmann::json::array();      // Each one's timings, and the edges that served it.

@@ -36,7 +36,7 @@ from show import (
 
 Summary = dict[str, Any]
 
-HISTOGRAM_NAMES = ("latency_ms", "join_ms", "answer_ms", "longest_gap_ms", "longest_unexplained_gap_ms")
+HISTOGRAM_NAMES = ("latency_ms", "join_ms", "answer_ms", "longest_gap_ms")
 NCHAN_CONFIGURATION = """
 load_module /usr/lib/nginx/modules/ngx_nchan_module.so;
 daemon off;
@@ -163,6 +163,18 @@ def summarize_shards(arguments: argparse.Namespace, shards: Sequence[Summary]) -
     }
 
 
+def summarize_fault(shards: Sequence[Summary], failed_urls: Sequence[str], fault_time_s: float) -> Summary:
+    """Separates the spectators who lost their edge from the others. A refusal as full ends an unexplained gap."""
+    histograms: dict[str, Counter[str]] = {"displaced_unexplained_gap_ms": Counter(), "others_gap_ms": Counter()}
+    for spectator in (spectator for shard in shards for spectator in shard["spectators"]):
+        instant_times_s = spectator.get("last_instant_s", {})
+        if any(instant_times_s.get(url, 0) > fault_time_s - 0.5 for url in failed_urls):
+            histograms["displaced_unexplained_gap_ms"][str(spectator["longest_unexplained_gap_ms"])] += 1
+        elif instant_times_s:
+            histograms["others_gap_ms"][str(spectator["longest_gap_ms"])] += 1
+    return {name: summarize_histogram(counts) for name, counts in histograms.items()}
+
+
 def start_measurement(arguments: argparse.Namespace, processes: Processes, servers: Sequence[int]) -> float:
     if arguments.profile:
         command = ["perf", "record", "-o", arguments.profile.resolve(), "-p", servers[0], "sleep", arguments.window_s]
@@ -281,7 +293,10 @@ def run_viewcast(arguments: argparse.Namespace, processes: Processes) -> Summary
         cpu_seconds = sum(read_cpu_seconds(edge.pid) for edge in edges) - start_cpu_seconds
     memory_mib = int(Path(f"/proc/{edges[0].pid}/statm").read_text().split()[1]) * resource.getpagesize() >> 20
 
-    summary = summarize_shards(arguments, [read_summary(shard) for shard in shards])
+    shard_summaries = [read_summary(shard) for shard in shards]
+    summary = summarize_shards(arguments, shard_summaries)
+    if events and arguments.fault_target != "origin":
+        summary["fault"] = summarize_fault(shard_summaries, show.edge_urls[: len(events)], events[0]["time_s"])
     if plan.history_directory:
         warmup_s, duration_s = (times[name] - show.origin_time_s for name in ("window_start", "window_end"))
         write_run_directories(plan.history_directory, make_scenario(plan, warmup_s, duration_s, events))

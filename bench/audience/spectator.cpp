@@ -45,15 +45,17 @@ Spectator::Spectator(const LoadPlan& plan, uint32_t index, ClientLoop& loop, Loa
 }
 
 void Spectator::finish_record() {
+  record_edge_use();
   record_instant(plan_.window_end_time);
   if (answer_time_) record_answer(plan_.window_end_time);
-  record_.longest_unexplained_gap.add_sample(answer_time_ ? longest_unexplained_gap_ : longest_gap_);
   const double expected_count =
       to_seconds(plan_.window_end_time - plan_.window_start_time) * kFramesPerSecond * plan_.ranking_length;
   const double share = static_cast<double>(checker_.get_frame_count()) / expected_count;
   record_.longest_gap.add_sample(longest_gap_);
   if (switch_start_time_) timings_["switch"] = describe_wait(*switch_start_time_, plan_.window_end_time);
   timings_["index"] = index_;
+  timings_["longest_gap_ms"] = longest_gap_ / 1ms;
+  timings_["longest_unexplained_gap_ms"] = (answer_time_ ? longest_unexplained_gap_ : longest_gap_) / 1ms;
   record_.spectators.push_back(std::move(timings_));
   if (share >= 0.95) ++record_.counts["served"];
   if (share < 0.05) ++record_.counts["blank"];
@@ -179,6 +181,7 @@ bool Spectator::poll_events(ViewerCore& core) {
     }
     if (switch_start_time_ && event->frames.front().stream.site == make_stream_id(studio_index_, 0).site)
       timings_["switch"] = describe_wait(*std::exchange(switch_start_time_, std::nullopt), now);
+    if (edge_url_ != instant_edge_url_) record_edge_use();
     record_instant(now);
   }
   while (plan_.has_sound && client_.get_viewer().get_subscriber().poll_message(now)) {
@@ -195,6 +198,10 @@ void Spectator::record_instant(TimePoint now) {
     timings_["gaps"].push_back(describe_wait(gap_start_time, gap_end_time));
   instant_time_ = now;
   instant_edge_url_ = edge_url_;
+}
+
+void Spectator::record_edge_use() {
+  if (instant_time_) timings_["last_instant_s"][instant_edge_url_] = to_seconds(*instant_time_ - plan_.origin_time);
 }
 
 void Spectator::record_answer(TimePoint now) {

@@ -45,6 +45,8 @@ class Spectator final : BrowserHost, WebSocketListener, TimerHandler {
   // Returns whether the core has a message to send.
   bool poll_events(ViewerCore& core);
   void record_instant(TimePoint now);
+  // Notes the time of the newest instant under its edge.
+  void record_edge_use();
   // The spectator has an instant, or knows that a server is full.
   void record_answer(TimePoint now);
   [[nodiscard]] nlohmann::json describe_wait(TimePoint start_time, TimePoint end_time) const;

@@ -325,6 +325,9 @@ void describe("a public show", () => {
     const loadPage = () => fetch(`${urls[1]}/`, { redirect: "manual" });
     await waitUntil("the edge serves the page itself", async () => (await loadPage()).status === 200);
     await waitForPicture(page, 1);
+    const refusedPage = await openLink((createTicket()[1] ?? "").replace(urls[0] ?? "", urls[1] ?? ""));
+    await waitForText(refusedPage, "#notice", /limit/);
+    await refusedPage.close();
     await startEdge(0);
     let response = await loadPage();
     await waitUntil("the edge redirects", async () => (response = await loadPage()).status !== 200);

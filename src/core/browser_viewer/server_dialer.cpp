@@ -171,7 +171,8 @@ void ServerDialer::record_refusal(PeerId socket, const StreamHello& hello, Sessi
 }
 
 void ServerDialer::delay_retry(TimePoint now, Server& server) {
-  if (!server.refusal) server.retry_delay = std::clamp(2 * server.retry_delay, kMinRetryDelay, kMaxRetryDelay);
+  if (!server.refusal || server.has_timed_out)
+    server.retry_delay = std::clamp(2 * server.retry_delay, kMinRetryDelay, kMaxRetryDelay);
   server.retry_time = now + apply_jitter(random_, server.retry_delay);
 }
 

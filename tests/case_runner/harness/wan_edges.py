@@ -3,7 +3,7 @@
 import json
 from pathlib import Path
 
-from harness.case import VIEWCAST, start_process, wait_for_precondition
+from harness.case import VIEWCAST, start_process
 
 
 def add_edge_site(space, site, edge_count):
@@ -22,11 +22,3 @@ def start_edge(space, site, index, parents):
         )
     )
     space.processes[name] = start_process([VIEWCAST, "edge", f"{name}.toml"], f"{name}.log")
-
-
-def require_parent(name, parent):
-    """Waits until the last change of parent in the log of the edge `name` is to `parent`, such as "gateway a/0"."""
-    wait_for_precondition(
-        lambda: Path(f"{name}.log").read_text().rpartition("fed by ")[2].startswith(parent),
-        f"the parent {parent} of {name}",
-    )

@@ -264,6 +264,20 @@ TEST_F(BrowserClientTest, ACrowdOfRefusedBrowsersRetriesAtTheEdgesRateAndEntersO
   EXPECT_GT(std::ranges::count(list_edges(), std::vector<size_t>{0}), 70);
 }
 
+TEST_F(BrowserClientTest, TheRefusalOfAnEdgeThatHasSinceFailedEndsAfterTwoTimeouts) {
+  start_audience(2, 1);
+  edges_[1].refusal = SessionEndReason::kCpuFull;
+  run_for(2s);
+  edges_[0].is_silent = true;
+  run_for(5s);
+  edges_[1].is_silent = true;
+  const TestBrowser& browser = *browsers_[0];
+  run_for(12s);
+  EXPECT_EQ(browser.statuses.back().second, RefusalCause::kCpuFull);
+  run_for(13s);
+  EXPECT_EQ(browser.statuses.back(), std::pair(RefusalReason::kUnreachable, RefusalCause::kSiteDown));
+}
+
 struct RefusalCase {
   SessionEndReason end_reason;
   RefusalReason reason;

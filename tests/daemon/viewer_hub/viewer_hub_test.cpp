@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <future>
+#include <set>
 
 #include "platform/http/http_server.h"
 
@@ -31,6 +32,41 @@ void throw_in_turn() {
   const HttpServer server(load_http_config({.listen_address = SocketAddress::from_ipv4(0x7F000001, 0)}),
                           {{loop, application}});
   has_continued.get_future().wait();
+}
+
+// The types of the records that a standby is sent after post_drain(reason).
+std::set<RecordType> list_records_after_drain(SessionEndReason reason) {
+  EventLoop loop;
+  EmptyApplication application;
+  std::promise<std::set<RecordType>> result;
+  std::future<std::set<RecordType>> future = result.get_future();
+  ViewerHub hub(loop, {.site_name = "nyc", .is_edge = true}, [](const LastHopReport& /*report*/) {});
+  std::unique_ptr<WebSocketHandler> session;
+  hub.post_task([&](TimePoint /*now*/, LastHop& /*last_hop*/) {
+    session = hub.open_session({}, [] {}, nullptr);
+    ByteVector opening;
+    append_record(opening, RecordType::kVersions, kStreamVersions);
+    append_record(opening, RecordType::kAcknowledgment, encode_message(StreamAcknowledgment{}));
+    session->receive_message(opening);
+  });
+  hub.post_drain(reason);
+  hub.post_task([&](TimePoint /*now*/, LastHop& /*last_hop*/) {
+    ByteSpan bytes = session->take_message_parts().front();
+    std::set<RecordType> types;
+    while (const std::optional<WireRecord> record = take_record(bytes)) types.insert(record->type);
+    session.reset();
+    result.set_value(types);
+  });
+  const HttpServer server(load_http_config({.listen_address = SocketAddress::from_ipv4(0x7F000001, 0)}),
+                          {{loop, application}});
+  return future.get();
+}
+
+TEST(ViewerHub, AnEdgeWithoutAParentStatesThatAndAsksNobodyToMove) {
+  const std::set<RecordType> types = list_records_after_drain(SessionEndReason::kUpstreamLost);
+  EXPECT_TRUE(types.contains(RecordType::kParentState));
+  EXPECT_FALSE(types.contains(RecordType::kMove));
+  EXPECT_TRUE(list_records_after_drain(SessionEndReason::kDraining).contains(RecordType::kMove));
 }
 
 TEST(ViewerHubDeathTest, AnExceptionInATurnEndsTheProcess) {
