@@ -23,7 +23,8 @@ that all edges share.
 | The edge asks its browsers to move when it has no parent (before) | An outage of the origin moved everybody |
 | The browser compares the parent states of its edge and its standby (chosen) | After a pause of the origin of 1.5 s, none of 1,612 spectators had a gap of over 307 ms |
 | The edge states that it is slow | Not built. It cannot see a slow route, and all its browsers would leave at once |
-| The browser measures its time without timely frames, while the statuses put the cause at this edge or nowhere (chosen) | It cannot tell a slow edge from its own slow line, so each move doubles the limit |
+| The browser measures its time without timely frames, while the statuses put the cause at this edge or nowhere, and each move doubles the limit | In one pair of runs on 106 machines, frames rose from 98.5 to 99.1%. But on one machine that stalled for up to 0.8 s, the longest gap rose from 2.3 to 19 s, and ended at another edge |
+| The same, but not after a stall of the page or with `last_hop_full`, and at most once a minute (chosen) | Tested only in `BrowserClientTest`. A congested route to one edge now looks like the viewer's own line |
 
 ## The first instant
 

@@ -9,4 +9,7 @@ overloaded edge, they read `site_down` 47,101 times.
 reason `bandwidth`. It replaces the statuses of an edge that has stopped responding, which before stood for 1 s.
 No cause describes `max_viewers`, so that refusal has none.
 
-**Test.** `RefusedBrowserTest`.
+**Cost.** An overloaded edge answers retries last, so a refusal also outlasts one timeout. If the refusing edge then loses power, its reason
+stands for about 20 s instead of 4 s, and for up to 30 s longer in a large crowd. The browser cannot tell sooner without the handshakes that it must save.
+
+**Test.** `RefusedBrowserTest`. `BrowserClientTest.TheRefusalOfAnEdgeThatHasSinceFailedEndsAfterTwoTimeouts` bounds the cost.

@@ -8,5 +8,5 @@ Found in the [runs on many machines](../where-the-time-goes.md), as gaps of up t
 eighth as long while frames are late.
 
 **Test.** `BrowserClientTest.LeavesAnEdgeThatAnswersPromptlyButWhoseFramesAreLate` and
-`EdgeFailover.AnEdgeLeavesAParentWithin2SOfItsFirstLateFrames`. `StaysThroughShortGapsAndWhileTheCauseIsUpstream` and
-`MovesEverMoreRarelyWhileNoEdgeDeliversInTime` guard against needless moves.
+`EdgeFailover.AnEdgeLeavesAParentWithin2SOfItsFirstLateFrames`. `StaysThroughShortGapsAndWhileTheCauseIsUpstream`,
+`DoesNotRepeatAMoveThatHasNotHelped` and `APageThatStallsDoesNotBlameItsEdgeForLateFrames` guard against needless moves.

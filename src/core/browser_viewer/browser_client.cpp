@@ -65,6 +65,11 @@ void BrowserClient::on_parent_state(PeerId socket, bool has_parent) {
   dialer_.record_parent_state(receive_time_, socket, has_parent);
 }
 
+// A page that stalls makes its frames late by itself, and a move would only add to its work.
+void BrowserClient::on_starvation(PeerId socket, Duration starvation) {
+  dialer_.record_starvation(socket, stall_estimator_.has_long_stalls() ? 0us : starvation);
+}
+
 void BrowserClient::on_end(PeerId socket, const StreamHello& hello, SessionEndReason reason, Duration retry_delay) {
   if (reason == SessionEndReason::kReplaced) dialer_.stop_dialing();
   dialer_.record_refusal(socket, hello, reason, retry_delay);

@@ -56,7 +56,7 @@ class BrowserClient final : BrowserSockets, SocketOpener {
   void on_hello(PeerId socket, const StreamHello& hello) override;
   void on_move_request(PeerId socket, const StreamHello& hello) override;
   void on_parent_state(PeerId socket, bool has_parent) override;
-  void on_starvation(PeerId socket, Duration starvation) override { dialer_.record_starvation(socket, starvation); }
+  void on_starvation(PeerId socket, Duration starvation) override;
   void on_end(PeerId socket, const StreamHello& hello, SessionEndReason reason, Duration retry_delay) override;
   void open_socket(PeerId socket, const std::string& url) override { host_.open_socket(socket, url); }
   void close_socket(TimePoint now, PeerId socket) override;

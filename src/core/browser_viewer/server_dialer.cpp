@@ -39,8 +39,7 @@ constexpr Duration kHandoverTime = 1s;
 constexpr Duration kMinAdvantageDuration = 500ms;
 // Longer than a takeover at a studio, and than the time until its failure is stated.
 constexpr Duration kMeanStarvationLimit = 1500ms;
-constexpr size_t kMaxStarvationDoublingCount = 5;
-constexpr Duration kStarvedMoveMemory = 120s;
+constexpr Duration kMinStarvedMoveInterval = 60s;
 // Trials are spread over this time, so that they do not add to a burst of joins.
 constexpr Duration kMinTrialDelay = 1s;
 constexpr Duration kMaxTrialDelay = 6s;
@@ -340,15 +339,12 @@ void ServerDialer::conclude_trial(TimePoint now) {
 
 TimePoint ServerDialer::leave_worse_edge(TimePoint now, const Connection& current) {
   Connection* standby = find_connection(Phase::kStandby);
-  if (now > starved_move_time_ + kStarvedMoveMemory) starved_move_count_ = 0;
-  const bool is_starved = current.starvation > current.starvation_limit * (1 << starved_move_count_);
+  const bool is_starved =
+      current.starvation > current.starvation_limit && now > starved_move_time_ + kMinStarvedMoveInterval;
   if ((current.has_parent && !is_starved) || standby == nullptr || !standby->has_parent) return kNever;
   const TimePoint move_time = std::max(current.parent_change_time, standby->parent_change_time) + kMinAdvantageDuration;
   if (now < move_time) return move_time;
-  if (current.has_parent) {
-    starved_move_time_ = now;
-    starved_move_count_ = std::min(starved_move_count_ + 1, kMaxStarvationDoublingCount);
-  }
+  if (current.has_parent) starved_move_time_ = now;
   // If the standby refuses the view or stays silent, the current edge is the newest healthy one again.
   standby->phase = Phase::kAccepted;
   standby->answer_time = now;

@@ -11,8 +11,8 @@
 //
 // An edge that has lost its parent keeps its viewers, since the other edges have often lost the same origin. The dialer
 // leaves it only for a standby that has a parent, and meanwhile searches for such a standby with trials. It also moves
-// to that standby from an edge that starves the viewer. The viewer's own line may be the cause, so each such move
-// doubles the starvation that the next one requires.
+// to that standby from an edge that starves the viewer. The viewer's own line may be the cause, so it makes at most one
+// such move a minute.
 //
 // A server that refuses the viewer states when to retry, which is later for a larger crowd. Its refusal stands until
 // the next attempt there has ended. An overloaded server answers retries last, so it also outlasts one timeout.
@@ -128,7 +128,7 @@ class ServerDialer {
     bool has_parent = true;
     TimePoint parent_change_time = kDistantPast;
     Duration starvation{};
-    Duration starvation_limit{};  // For the first move. It is random, so that an edge's viewers leave one by one.
+    Duration starvation_limit{};  // It is random, so that an edge's viewers leave one by one.
     std::optional<DialRefusal> refusal;
 
     [[nodiscard]] bool is_accepted() const { return phase >= Phase::kAccepted; }
@@ -169,7 +169,6 @@ class ServerDialer {
   TimePoint active_time_ = kNever;  // When a gateway was last active, or the first one answered.
   TimePoint trial_time_ = kNever;
   TimePoint starved_move_time_ = kDistantPast;  // Of the newest move for starvation.
-  size_t starved_move_count_ = 0;
   size_t trial_count_ = 0;
   size_t recent_trial_count_ = 0;  // Since a standby last stayed connected for long.
   size_t edge_count_ = 0;          // As the newest hello lists them.

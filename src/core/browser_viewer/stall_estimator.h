@@ -18,6 +18,7 @@ class StallEstimator {
     margin_time_ = now;
   }
   [[nodiscard]] Duration get_margin() const { return margin_; }
+  [[nodiscard]] bool has_long_stalls() const { return margin_ == kMaxMargin; }
 
  private:
   // A view still has the time in which playout completes it by refusing its missing streams.

@@ -10,10 +10,11 @@ namespace {
 constexpr Duration kGapTolerance = 300ms;
 constexpr int kDecayDivisor = 10;
 
-// Any other edge would lack a stream whose cause lies further upstream.
+// No other edge helps if the cause lies further upstream, or in the viewer's own line.
 bool is_available_at_edge(const StreamStatus& status, SiteId edge_site) {
   const RefusalDetail& detail = status.detail;
   if (detail.cause == RefusalCause::kNone) return status.state == StreamState::kFlowing;
+  if (detail.cause == RefusalCause::kLastHopFull) return false;
   return (is_capacity_cause(detail.cause) || detail.cause == RefusalCause::kLateFrames) &&
          (detail.site == edge_site || detail.peer_site == edge_site);
 }

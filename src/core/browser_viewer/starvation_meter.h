@@ -1,5 +1,5 @@
 // Measures for how long an edge has kept a browser without frames, although it gets the view's streams from upstream.
-// Such an edge is slow or short of capacity, or the route to it is. Its heartbeats do not show that.
+// Such an edge is slow or short of capacity. Its heartbeats do not show that.
 //
 // The starvation grows while a timely frame is overdue, and shrinks ten times more slowly otherwise, so frequent short
 // gaps add up too. Time passes only with the edge's messages, so a stall of the page counts like a short gap.

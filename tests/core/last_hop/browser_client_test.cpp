@@ -208,14 +208,25 @@ TEST_F(BrowserClientTest, StaysThroughShortGapsAndWhileTheCauseIsUpstream) {
   EXPECT_EQ(count_connections(), connection_count);
 }
 
-TEST_F(BrowserClientTest, MovesEverMoreRarelyWhileNoEdgeDeliversInTime) {
+TEST_F(BrowserClientTest, DoesNotRepeatAMoveThatHasNotHelped) {
   start_audience(2, 10);
   run_for(20s);
+  const size_t connection_count = count_connections();
   for (const TestEdge& edge : edges_) edge.show->options.cameras[0].delay = 680ms;
   run_for(60s);
-  const size_t connection_count = count_connections();
-  run_for(60s);
-  EXPECT_LE(count_connections() - connection_count, 2 * browsers_.size());
+  EXPECT_LE(count_connections() - connection_count, browsers_.size());
+}
+
+TEST_F(BrowserClientTest, APageThatStallsDoesNotBlameItsEdgeForLateFrames) {
+  start_audience(2, 10);
+  run_for(20s);
+  const auto expected_edges = list_edges();
+  for (const TestEdge& edge : edges_) edge.show->options.cameras[0].delay = 680ms;
+  for (int index = 0; index < 10; ++index) {
+    for (const TestEdge& edge : edges_) edge.show->run_for(500ms);
+    run_for(1s);
+    ASSERT_EQ(list_edges(), expected_edges);
+  }
 }
 
 TEST_F(BrowserClientTest, StartsWithACachedFrameButNotWithOneFromBeforeItsOwnStart) {
