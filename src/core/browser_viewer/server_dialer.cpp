@@ -39,8 +39,7 @@ constexpr Duration kHandoverTime = 1s;
 constexpr Duration kMinAdvantageDuration = 500ms;
 // Longer than a takeover at a studio, and than the time until its failure is stated.
 constexpr Duration kMeanStarvationLimit = 1500ms;
-constexpr size_t kMaxStarvationDoublingCount = 5;
-constexpr Duration kStarvedMoveMemory = 120s;
+constexpr Duration kMinStarvedMoveInterval = 60s;
 // Trials are spread over this time, so that they do not add to a burst of joins.
 constexpr Duration kMinTrialDelay = 1s;
 constexpr Duration kMaxTrialDelay = 6s;
@@ -171,7 +170,8 @@ void ServerDialer::record_refusal(PeerId socket, const StreamHello& hello, Sessi
 }
 
 void ServerDialer::delay_retry(TimePoint now, Server& server) {
-  if (!server.refusal) server.retry_delay = std::clamp(2 * server.retry_delay, kMinRetryDelay, kMaxRetryDelay);
+  if (!server.refusal || server.has_timed_out)
+    server.retry_delay = std::clamp(2 * server.retry_delay, kMinRetryDelay, kMaxRetryDelay);
   server.retry_time = now + apply_jitter(random_, server.retry_delay);
 }
 
@@ -309,13 +309,15 @@ TimePoint ServerDialer::replace_edge(TimePoint now) {
   }
   if (attempt_count >= kMaxAttemptCount) return kNever;
   if (now < attempt_time) return attempt_time;
-  if (const std::optional<size_t> server = draw_edge(now)) dial_server(now, *server);
+  if (const std::optional<size_t> server = draw_edge(now)) dial_server(now, *server, Phase::kOnTrial);
   return now + (kAttemptStagger / 2);
 }
 
 void ServerDialer::conclude_trial(TimePoint now) {
-  Connection* trial = find_connection(Phase::kOnTrial);
-  if (trial == nullptr || trial->answer_time == kNever) return;
+  const auto trial = std::ranges::find_if(connections_, [](const Connection& connection) {
+    return connection.phase == Phase::kOnTrial && connection.answer_time != kNever;
+  });
+  if (trial == connections_.end()) return;
   const Connection* current = find_healthy_edge(now);
   const Connection* standby = find_connection(Phase::kStandby);
   // Two URLs may lead to one edge.
@@ -324,7 +326,7 @@ void ServerDialer::conclude_trial(TimePoint now) {
   if (current == nullptr || (trial->has_parent && (!current->has_parent || is_trial_better(*current, *trial)))) {
     trial->phase = Phase::kAccepted;
     // The viewers' trials are spread already, so the one for a standby may follow the handover.
-    trial_time_ = now + kHandoverTime;
+    if (current != nullptr) trial_time_ = now + kHandoverTime;
     return opener_.activate_socket(now, trial->socket);
   }
   if (standby != nullptr &&
@@ -337,15 +339,12 @@ void ServerDialer::conclude_trial(TimePoint now) {
 
 TimePoint ServerDialer::leave_worse_edge(TimePoint now, const Connection& current) {
   Connection* standby = find_connection(Phase::kStandby);
-  if (now > starved_move_time_ + kStarvedMoveMemory) starved_move_count_ = 0;
-  const bool is_starved = current.starvation > current.starvation_limit * (1 << starved_move_count_);
+  const bool is_starved =
+      current.starvation > current.starvation_limit && now > starved_move_time_ + kMinStarvedMoveInterval;
   if ((current.has_parent && !is_starved) || standby == nullptr || !standby->has_parent) return kNever;
   const TimePoint move_time = std::max(current.parent_change_time, standby->parent_change_time) + kMinAdvantageDuration;
   if (now < move_time) return move_time;
-  if (current.has_parent) {
-    starved_move_time_ = now;
-    starved_move_count_ = std::min(starved_move_count_ + 1, kMaxStarvationDoublingCount);
-  }
+  if (current.has_parent) starved_move_time_ = now;
   // If the standby refuses the view or stays silent, the current edge is the newest healthy one again.
   standby->phase = Phase::kAccepted;
   standby->answer_time = now;
@@ -385,9 +384,11 @@ TimePoint ServerDialer::dial_edges(TimePoint now) {
     return replace_edge(now);
   }
   const Connection current = *healthy;
+  size_t trial_count = 0;
   for (size_t index = connections_.size(); index-- > 0;) {
     const Connection& other = connections_[index];
-    if (other.socket == current.socket || other.phase == Phase::kOnTrial || other.phase == Phase::kStandby) continue;
+    if (other.socket == current.socket || other.phase == Phase::kStandby) continue;
+    if (other.phase == Phase::kOnTrial && ++trial_count == 1) continue;
     const bool is_handover = other.is_accepted() && other.answer_time < current.answer_time &&
                              now < current.answer_time + kHandoverTime &&
                              now < other.timeout_time - kSilenceTimeout + kEdgeSilenceTimeout;
