@@ -10,4 +10,5 @@
 - **Fix.** `ViewerLocator::uses_uplink`. A viewer with a LAN address is not charged if the minimum delays of the two directions
   have added up to 10 ms or less within the last 10 s. It still gets nothing that is off the air.
 - **Test.** `AdmissionTest.AViewerOnABusyWifiIsNotChargedToTheUplink`, and the schedule `wifi_viewer_is_charged_to_the_uplink`.
-- **Open.** Its audio and data tracks, and browsers, are still admitted against the uplink.
+- **Open.** Its audio and data tracks, and browsers, are still admitted against the uplink. A viewer that moves from the LAN to
+  a VPN's private address can stay uncharged for somewhat over 10 s.
