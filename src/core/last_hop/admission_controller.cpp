@@ -11,7 +11,10 @@ namespace {
 constexpr double kMaxBaseShare = 1.04;
 // Lets a backlog drain although the budget is used up. It is within the margin that the budget leaves on the line.
 constexpr double kPacingFactor = 1.04;
-// A shorter excess, such as that of a handover or of large key frames, costs only the lowest ranks.
+// Until viewers are ended, an excess costs the lowest ranks. One of up to this share comes and goes with the views.
+constexpr double kMaxTransientShare = 1.25;
+constexpr Duration kMaxTransientDuration = 15s;
+// A greater one that is this short comes from handovers or large key frames.
 constexpr Duration kMaxOverloadDuration = 1s;
 // The streams' rates vary with the scene. After viewers were ended, the expected rate does not fall for this long.
 constexpr Duration kPeakRateLifetime = 60s;
@@ -24,7 +27,8 @@ double get_cost_factor(SessionKind kind) {
 }
 
 void scale_rates(EgressDemand& demand, double factor) {
-  for (BitRate* rate : {&demand.base_rate, &demand.requested_rate, &demand.packet_rate}) *rate = *rate * factor;
+  for (BitRate* rate : {&demand.base_rate, &demand.protected_rate, &demand.requested_rate, &demand.packet_rate})
+    *rate = *rate * factor;
 }
 
 }  // namespace
@@ -139,6 +143,7 @@ EgressGrant AdmissionController::request_egress(TimePoint now, size_t member_ind
   if (!budget_.egress_rate) return grant;
   if (member.is_edge) grant.excess_count = remove_excess_demand(now, member, sum_demand());
   const EgressDemand total = sum_demand();
+  grant.protected_stream_count = static_cast<size_t>(std::lround(total.get_ranking_length()));
   // A budget that is far from binding needs no look at the single claims.
   if (total.requested_rate + total.packet_rate <= *budget_.egress_rate / 2) return grant;
   const SharedBudget budget = divide_budget(member, total);
@@ -172,6 +177,7 @@ EgressDemand AdmissionController::sum_demand() const {
     total.stream_count += member.demand.stream_count;
     total.ranking_count += member.demand.ranking_count;
     total.ranked_stream_count += member.demand.ranked_stream_count;
+    total.protected_rate += member.demand.protected_rate;
     total.base_rate += member.demand.base_rate;
     total.requested_rate += member.demand.requested_rate;
     total.packet_rate += member.demand.packet_rate;
@@ -183,26 +189,28 @@ BitRate AdmissionController::get_base_capacity() const {
   return std::max(budget_.egress_rate.value(), budget_.base_egress_rate);
 }
 
-// Every member gets the same share of its layer 0, and then the same share of its upper layers. It may also take what
-// the others leave unused, as they do if a single layer exceeds their share.
+// Every member gets the same share of its protected ranks, then of its other layer 0, and then of its upper layers. It
+// may also take what the others leave unused, as they do if a single layer exceeds their share.
 SharedBudget AdmissionController::divide_budget(const Member& member, const EgressDemand& total) const {
-  const auto get_share = [](BitRate part, BitRate sum) { return sum > BitRate() ? part / sum : 1; };
-  const EgressDemand& demand = member.demand;
+  // The member's part of `rate`, of which up to first_limit is divided by the first demands, and the rest by the second.
+  const auto divide_rate = [&](BitRate rate, BitRate first_limit, BitRate EgressDemand::* first,
+                               BitRate EgressDemand::* both) {
+    const auto get_share = [](BitRate part, BitRate sum) { return sum > BitRate() ? part / sum : 1; };
+    const EgressDemand& own = member.demand;
+    return (std::min(rate, first_limit) * get_share(own.*first, total.*first)) +
+           (std::max(rate - first_limit, BitRate()) * get_share(own.*both - own.*first, total.*both - total.*first));
+  };
   const BitRate rate = budget_.egress_rate.value() - total.packet_rate;
-  const double base_share = get_share(demand.base_rate, total.base_rate);
-  const double upper_share =
-      get_share(demand.requested_rate - demand.base_rate, total.requested_rate - total.base_rate);
-  const BitRate fair_rate =
-      (std::min(rate, total.base_rate) * base_share) + (std::max(rate - total.base_rate, BitRate()) * upper_share);
+  const BitRate fair_rate = rate < total.base_rate ? divide_rate(rate, total.protected_rate, &EgressDemand::protected_rate, &EgressDemand::base_rate) : divide_rate(rate, total.base_rate, &EgressDemand::base_rate, &EgressDemand::requested_rate);
   BitRate unused_rate = rate;
   for (const Member& other : members_) unused_rate -= &other == &member ? BitRate() : other.used_rate;
   // A SharedLimit aims a little below its budget, so an edge's is higher than the most that its layer 0 may take.
   const BitRate base_capacity = get_base_capacity() * (member.is_edge ? kMaxBaseShare * kMaxBaseShare : 1);
-  return {.rate = std::max(fair_rate, unused_rate), .base_rate = (base_capacity - total.packet_rate) * base_share};
+  return {.rate = std::max(fair_rate, unused_rate), .base_rate = divide_rate(base_capacity - total.packet_rate, total.protected_rate * kMaxBaseShare, &EgressDemand::protected_rate, &EgressDemand::base_rate)};
 }
 
 size_t AdmissionController::remove_excess_demand(TimePoint now, Member& member, const EgressDemand& total) {
-  const BitRate base_rate = total.base_rate + total.packet_rate;
+  const BitRate base_rate = total.protected_rate + total.packet_rate;
   if (total.receiving_count > 0) {
     const BitRate mean_rate = total.get_stream_rate();
     stream_rate_ = now < excess_time_ + kPeakRateLifetime ? std::max(stream_rate_, mean_rate) : mean_rate;
@@ -210,7 +218,10 @@ size_t AdmissionController::remove_excess_demand(TimePoint now, Member& member, 
   const bool is_overloaded = total.receiving_count > 1 && base_rate > get_base_capacity() * kMaxBaseShare;
   overload_start_time_ = is_overloaded ? std::min(overload_start_time_, now) : kNever;
   EgressDemand& demand = member.demand;
-  if (now < overload_start_time_ + kMaxOverloadDuration || demand.receiving_count == 0) return 0;
+  // Once one member has ended sessions, the others follow.
+  const bool is_urgent = base_rate > get_base_capacity() * kMaxTransientShare || excess_time_ >= overload_start_time_;
+  const Duration max_duration = is_urgent ? kMaxOverloadDuration : kMaxTransientDuration;
+  if (now < overload_start_time_ + max_duration || demand.receiving_count == 0) return 0;
   const auto receiving_count = static_cast<double>(demand.receiving_count);
   const double excess_share = 1 - (get_base_capacity() / base_rate);
   const size_t excess_count = std::min({static_cast<size_t>(std::ceil(receiving_count * excess_share)),

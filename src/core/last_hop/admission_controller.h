@@ -15,13 +15,14 @@ namespace viewcast {
 
 // Of one member's outside sessions. Rates are those that the sessions' own links admit.
 struct EgressDemand {
-  size_t receiving_count = 0;      // The sessions with a base_rate.
-  size_t waiting_count = 0;        // Those that are expected to get one.
-  BitRate base_rate;               // Of layer 0.
-  BitRate requested_rate;          // Of all layers.
-  BitRate packet_rate;             // Of data tracks.
-  size_t stream_count = 0;         // That base_rate sums.
-  size_t ranking_count = 0;        // Of the receiving and the waiting sessions, those with a ranking.
+  size_t receiving_count = 0;  // The sessions with a base_rate.
+  size_t waiting_count = 0;    // Those that are expected to get one.
+  BitRate base_rate;           // Of layer 0.
+  BitRate protected_rate;      // Of base_rate, that of at most EgressGrant::protected_stream_count streams a session.
+  BitRate requested_rate;      // Of all layers.
+  BitRate packet_rate;         // Of data tracks.
+  size_t stream_count = 0;     // That base_rate sums.
+  size_t ranking_count = 0;    // Of the receiving and the waiting sessions, those with a ranking.
   size_t ranked_stream_count = 0;  // In those rankings.
 
   // A rate is expected for each stream, so that one viewer's wide view does not stand for all the waiting ones.
@@ -36,6 +37,8 @@ struct EgressDemand {
 struct EgressGrant {
   std::optional<SharedBudget> budget;  // Empty if the uplink is far from full.
   std::optional<RefusalDetail> refusal;
+  // The mean length of the rankings. No viewer is ended for further ranks of another, which the budget refuses first.
+  size_t protected_stream_count = 0;
   size_t excess_count = 0;  // The member must end this many of its receiving sessions.
 };
 

@@ -29,10 +29,14 @@ constexpr Duration kMaxRankingDelay = 2s;
 // A gateway's guests have no other server. Only those of this age are ended, and the others lose their low ranks.
 constexpr Duration kNewcomerDuration = 10s;
 
-void add_session_demand(TimePoint now, const ViewerSession& session, EgressDemand& demand) {
+void add_session_demand(TimePoint now, const ViewerSession& session, size_t protected_stream_count,
+                        EgressDemand& demand) {
   const bool has_ranking = session.request && !session.request->ranking.empty();
   if (session.link_base_rate > BitRate()) {
     ++demand.receiving_count;
+    const size_t stream_count = std::min(session.base_stream_count, protected_stream_count);
+    demand.protected_rate +=
+        session.link_base_rate * (static_cast<double>(stream_count) / static_cast<double>(session.base_stream_count));
   } else if (!session.is_paused && (has_ranking || now < session.open_time + kMaxRankingDelay)) {
     ++demand.waiting_count;
   }
@@ -75,6 +79,7 @@ std::optional<BitRate> LoadLimiter::apply_limits(TimePoint now, std::span<Viewer
   AdmissionController& admission = *context_.config.admission;
   totals_ = sum_sessions(now, sessions);
   const EgressGrant grant = admission.request_egress(now, member_index_, totals_.outside);
+  protected_stream_count_ = grant.protected_stream_count;
   end_newest_sessions(now, sessions, grant.excess_count, SessionEndReason::kEgressFull);
 
   limit_viewers_by_cpu(now, sessions);
@@ -112,14 +117,14 @@ void LoadLimiter::limit_viewers_by_cpu(TimePoint now, std::span<ViewerSession* c
       context_.retry_pacer.count_pending_retries(now));
 }
 
-LoadLimiter::Totals LoadLimiter::sum_sessions(TimePoint now, std::span<ViewerSession* const> sessions) {
+LoadLimiter::Totals LoadLimiter::sum_sessions(TimePoint now, std::span<ViewerSession* const> sessions) const {
   Totals totals;
   for (const ViewerSession* session : sessions) {
     if (session->phase >= SessionPhase::kEnding) continue;
     ++totals.session_count;
     totals.admitted_rate += session->link_demand.admitted_rate;
-    add_session_demand(now, *session, totals.all);
-    if (session->is_outside()) add_session_demand(now, *session, totals.outside);
+    add_session_demand(now, *session, protected_stream_count_, totals.all);
+    if (session->is_outside()) add_session_demand(now, *session, protected_stream_count_, totals.outside);
   }
   return totals;
 }

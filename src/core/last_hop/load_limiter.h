@@ -39,7 +39,7 @@ class LoadLimiter {
     }
   };
 
-  static Totals sum_sessions(TimePoint now, std::span<ViewerSession* const> sessions);
+  [[nodiscard]] Totals sum_sessions(TimePoint now, std::span<ViewerSession* const> sessions) const;
   [[nodiscard]] bool may_end_session(TimePoint now, const ViewerSession& session) const;
   void end_newest_sessions(TimePoint now, std::span<ViewerSession* const> sessions, size_t count,
                            SessionEndReason reason);
@@ -55,6 +55,7 @@ class LoadLimiter {
   CpuBudget cpu_budget_;
   CpuCostModel cpu_cost_;
   Totals totals_;
+  size_t protected_stream_count_ = 0;   // Of the newest EgressGrant.
   TimePoint load_time_ = kDistantPast;  // Of the previous record_cpu_load.
   LastHopStatistics load_statistics_;   // At load_time_.
   size_t opened_session_count_ = 0;     // Since load_time_.

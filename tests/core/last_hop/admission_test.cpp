@@ -176,6 +176,27 @@ TEST(EdgeAdmission, NeitherAWideViewNorTheOthersSoundCountsForEachWaitingViewer)
   EXPECT_EQ(admission.find_refusal(index), SessionEndReason::kEgressFull);
 }
 
+TEST(EdgeAdmission, ANewcomerWithAWideViewLosesItsLowRanksAndEndsNobody) {
+  EdgeProcess edge(2, 1000, {.cameras = std::vector<CameraOptions>(16)});
+  edge.set_egress_rate(kViewerBaseRate / 2 * 31.5);
+  for (size_t count = 0; count < 30; ++count) edge.threads[count % 2]->add_viewer().set_ranking({0, 1});
+  edge.run_for(2s);
+  edge.add_viewers(1, 1);
+  edge.run_for(20s);
+  EXPECT_EQ(edge.count_served_viewers(/*layer=*/0, /*camera_index=*/1), 31);
+}
+
+TEST(EdgeAdmission, ASmallExcessOfTheUplinkEndsViewersOnlyIfItLasts) {
+  EdgeProcess edge(2);
+  for (size_t index = 0; index < 2; ++index) edge.add_viewers(index, 10);
+  edge.run_for(2s);
+  edge.set_egress_rate(kViewerBaseRate * 17.5);
+  edge.run_for(8s);
+  EXPECT_EQ(edge.count_served_viewers(/*layer=*/0, /*camera_index=*/2), 20);
+  edge.run_for(5s);
+  EXPECT_THAT(edge.count_served_viewers(), testing::AnyOf(17, 18));
+}
+
 TEST(EdgeAdmission, ASteadyOverloadOfCpuTimeEndsNoViewerAndIsAlwaysReported) {
   EdgeProcess edge(1);
   edge.cpu_cost = 1;
