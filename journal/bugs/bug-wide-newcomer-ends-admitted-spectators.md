@@ -6,3 +6,6 @@
 - **Cause.** Any excess of 4% for 1 s ended the newest sessions, counted at the mean cost.
 - **Fix.** Ranks beyond the mean length of the rankings are refused by the budget, and end nobody. An excess under 25% must last 15 s.
 - **Tests.** `EdgeAdmission.ANewcomerWithAWideView*` and `ASmallExcessOfTheUplink*`.
+
+The same tester saw a native viewer with a wide view ended and readmitted every 1.1 s, because a mean viewer fitted again. An ended
+native viewer now waits 30 s. `EdgeUplink.NativeViewersWithoutRoom*` requires one refusal for each.

@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kPollInterval = 100ms;
 // A silent viewer gets no frames and has no demand. It may have moved while it could not reach this edge.
 constexpr Duration kPauseTimeout = 3s;
+// A viewer that was ended for lack of room may cost more than the mean viewer, for whom there is room again.
+constexpr Duration kReadmissionDelay = 30s;
 
 RefusalDetail describe_full_server(SessionEndReason reason, SiteId site) {
   if (reason == SessionEndReason::kEgressFull) return RefusalDetail::make_uplink_full(site, BitRate());
@@ -100,7 +102,10 @@ void NativeViewers::update_viewer(TimePoint now, PeerId peer, Viewer& viewer) {
   const std::optional<SessionEndReason> previous_refusal = viewer.refusal;
   if (viewer.service != Service::kStandby && (service != viewer.service || last_hop_.is_ended(peer))) {
     // The LastHop has counted the refusal of a session that it ended for lack of room.
-    if (last_hop_.is_ended(peer)) viewer.refusal = last_hop_.find_refusal();
+    if (last_hop_.is_ended(peer) && last_hop_.get_end_reason(peer) != SessionEndReason::kProtocolError) {
+      viewer.refusal = last_hop_.get_end_reason(peer);
+      viewer.readmission_time = now + kReadmissionDelay;
+    }
     last_hop_.close_session(now, peer);
     viewer.service = Service::kStandby;
   }
@@ -114,14 +119,15 @@ void NativeViewers::update_viewer(TimePoint now, PeerId peer, Viewer& viewer) {
     last_hop_.set_path_capacity(now, peer, path.capacity / path.wire_overhead);
   }
   const bool is_heard = now <= transport_.get_last_receive_time(peer) + (is_served ? kOfferTimeout : kPauseTimeout);
-  const bool is_available = is_available_ && is_heard && (is_served || !last_hop_.find_refusal());
+  const bool is_available =
+      is_available_ && is_heard && (is_served || (now >= viewer.readmission_time && !last_hop_.find_refusal()));
   if (std::exchange(viewer.sent_availability, is_available) != is_available)
     transport_.set_state(now, peer, Topic::kEdgeOffer, encode_message(EdgeOffer{.is_available = is_available}));
 }
 
 void NativeViewers::open_session(TimePoint now, PeerId peer, Viewer& viewer, Viewer::Service service) {
   // Each poll repeats the attempt, and the statistics count one refusal.
-  if (viewer.refusal) viewer.refusal = last_hop_.find_refusal();
+  if (viewer.refusal && now >= viewer.readmission_time) viewer.refusal = last_hop_.find_refusal();
   if (viewer.refusal) return;
   const std::vector<std::string>& site_names = viewer.identity.limits.site_names;
   std::vector<SiteId> permitted_sites(site_names.size());

@@ -44,7 +44,8 @@ class NativeViewers : private SessionSink {
     uint64_t term = 0;                     // As in EdgeSelection.
     std::map<Topic, ByteVector> requests;  // The newest of each state topic.
     enum class Service : uint8_t { kStandby, kServed, kExpired } service = Service::kStandby;
-    std::optional<SessionEndReason> refusal;  // The viewer has selected this edge, which has no room for it.
+    std::optional<SessionEndReason> refusal;    // The viewer has selected this edge, which has no room for it.
+    TimePoint readmission_time = kDistantPast;  // The refusal stands at least until then.
     std::optional<bool> sent_availability;
 
     // A viewer follows the statuses only of the edge that claims the active role.

@@ -192,7 +192,8 @@ BitRate AdmissionController::get_base_capacity() const {
 // Every member gets the same share of its protected ranks, then of its other layer 0, and then of its upper layers. It
 // may also take what the others leave unused, as they do if a single layer exceeds their share.
 SharedBudget AdmissionController::divide_budget(const Member& member, const EgressDemand& total) const {
-  // The member's part of `rate`, of which up to first_limit is divided by the first demands, and the rest by the second.
+  // The member's part of `rate`, of which up to first_limit is divided by the first demands, and the rest by the
+  // second.
   const auto divide_rate = [&](BitRate rate, BitRate first_limit, BitRate EgressDemand::* first,
                                BitRate EgressDemand::* both) {
     const auto get_share = [](BitRate part, BitRate sum) { return sum > BitRate() ? part / sum : 1; };
@@ -201,12 +202,17 @@ SharedBudget AdmissionController::divide_budget(const Member& member, const Egre
            (std::max(rate - first_limit, BitRate()) * get_share(own.*both - own.*first, total.*both - total.*first));
   };
   const BitRate rate = budget_.egress_rate.value() - total.packet_rate;
-  const BitRate fair_rate = rate < total.base_rate ? divide_rate(rate, total.protected_rate, &EgressDemand::protected_rate, &EgressDemand::base_rate) : divide_rate(rate, total.base_rate, &EgressDemand::base_rate, &EgressDemand::requested_rate);
+  const BitRate fair_rate =
+      rate < total.base_rate
+          ? divide_rate(rate, total.protected_rate, &EgressDemand::protected_rate, &EgressDemand::base_rate)
+          : divide_rate(rate, total.base_rate, &EgressDemand::base_rate, &EgressDemand::requested_rate);
   BitRate unused_rate = rate;
   for (const Member& other : members_) unused_rate -= &other == &member ? BitRate() : other.used_rate;
   // A SharedLimit aims a little below its budget, so an edge's is higher than the most that its layer 0 may take.
   const BitRate base_capacity = get_base_capacity() * (member.is_edge ? kMaxBaseShare * kMaxBaseShare : 1);
-  return {.rate = std::max(fair_rate, unused_rate), .base_rate = divide_rate(base_capacity - total.packet_rate, total.protected_rate * kMaxBaseShare, &EgressDemand::protected_rate, &EgressDemand::base_rate)};
+  return {.rate = std::max(fair_rate, unused_rate),
+          .base_rate = divide_rate(base_capacity - total.packet_rate, total.protected_rate * kMaxBaseShare,
+                                   &EgressDemand::protected_rate, &EgressDemand::base_rate)};
 }
 
 size_t AdmissionController::remove_excess_demand(TimePoint now, Member& member, const EgressDemand& total) {

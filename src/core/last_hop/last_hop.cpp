@@ -289,6 +289,10 @@ bool LastHop::is_ended(PeerId session) const {
   return implementation_->get_session(session).phase == SessionPhase::kEnded;
 }
 
+SessionEndReason LastHop::get_end_reason(PeerId session) const {
+  return implementation_->get_session(session).end_reason;
+}
+
 void LastHop::close_session(TimePoint /*now*/, PeerId session) {
   Implementation& self = *implementation_;
   ViewerSession& closed = self.get_session(session);

@@ -152,6 +152,8 @@ class LastHop {
   void set_parent_state(bool has_parent);
   // Whether the host must close the connection, after writing what it has taken.
   [[nodiscard]] bool is_ended(PeerId session) const;
+  // Requires is_ended.
+  [[nodiscard]] SessionEndReason get_end_reason(PeerId session) const;
   // The host calls it for every opened session, when the connection has closed.
   void close_session(TimePoint now, PeerId session);
 

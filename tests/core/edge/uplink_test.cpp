@@ -54,8 +54,7 @@ TEST(EdgeUplink, NativeViewersWithoutRoomForLayer0AreRefusedWithTheReason) {
   EXPECT_GE(statistics.session_count, 6);
   EXPECT_LE(statistics.session_count, 8);
   EXPECT_EQ(refused_count, 12 - statistics.session_count);
-  EXPECT_GE(statistics.refused_session_count, refused_count);
-  EXPECT_LE(statistics.refused_session_count, 2 * refused_count);
+  EXPECT_EQ(statistics.refused_session_count, refused_count);
 }
 
 }  // namespace
