@@ -127,3 +127,46 @@ spread and leave a slow parent, but give no figure for the gain. If a whole city
 With one admission state, handshakes outside the frames' way, and browsers that leave a slow edge, do the 10,000 spectators get 99.5% of their frames
 and no late answer? The stalls that cost frames above do not occur on one machine, and it cannot carry the edges and the spectators together. The
 layout above is the smallest that the tunnels allow. Old and new code alternate on the same machines.
+
+**In one run of three.** That run had 99.94% of the frames and no violation. In each of the other two, one machine of spectators was not run for 0.5 to 0.8 s at a
+time, and had nearly all of the loss.
+
+The old code is a2331990, since 2e04b4ef lacks `run_machine.py`, and the new code is a7e8610f. The 106 machines were not selected. The studios are in the cities
+of today's `studio_day`, with round trips of 40 to 344 ms, the spectators in New York, San Francisco, London and Stockholm, and the switch is to Bangkok. The failed
+edge was killed behind a filter that dropped its packets. The runs and their checks used 73 core-hours. The last column is that of `viewcast check`.
+
+| Run | Frames | Join p50; p95, ms | Recovery p99, ms | Everybody's longest gap: p99; max, ms | Late answers; starved streams; late recoveries |
+| --- | --- | --- | --- | --- | --- |
+| Old 1 | 98.49% | 316; 427 | 522 | 1,004; 2,268 | 96; 12; 1 |
+| New 1 | 99.06% | 248; 374 | 1,326 | 1,982; 19,494 | 192; 543; 4, and one refusal without a cause |
+| Old 2 | 99.41% | 317; 498 | 1,018 | 1,420; 3,699 | 226; 96; 1 |
+| New 2 | 99.24% | 246; 361 | 3,084 | 1,493; 5,582 | 113; 77; 8 |
+| Old 3 | 99.60% | 323; 455 | 600 | 977; 6,095 | 51; 19; 0 |
+| New 3 | 99.94% | 241; 350 | 516 | 460; 708 | None |
+
+No frame was late, damaged, unordered or unsynchronized. The studios' viewers had no violation, and a quality of 0.991 to 0.997. The join is 70 to 80 ms
+faster in every pair. The frames' share depends more on which machine stalls than on the code.
+
+**The new code was worse on a stalled machine.** Its 208 spectators had 2,028 and 1,424 s of gaps over 500 ms, against 571 and 757 s in the runs before. They took their own
+slowness for their edge's, and changed edges. [browser-retries.md](browser-retries.md) describes the rule for leaving an edge; later changes did not run on these machines.
+
+### The table for 0.6.0
+
+This is run "New 3". The limits are counted as in the first table.
+
+| | Join, to the first instant | One frame, from its capture | Switch, to the new studio's first instant | Recovery, between two instants |
+| --- | --- | --- | --- | --- |
+| Limit, ms | 80 | 126 | 105 | 340 |
+| Count | 7,000 | 4.5 million instants | 7,525 | 269 |
+| Half; 90%; 99%; the last, ms | 241; 321; 414; 543 | 161; 256; 335; 552 | 135; 181; 245; 287 | 453; 473; 516; 609 |
+| Median to limit | 3.0 | 1.3 | 1.3 | 1.3 |
+| Machines: half; 90%; the last, ms | 403; 514; 543 | 163; 199; 218 | 256; 278; 287 | 492; 516; 609 |
+| Edges' core time: computing | 9% | 9% | 10% | 9% |
+| Sending: system calls; tunnel and interrupts | 5%; 23% | 6%; 27% | 6%; 27% | 6%; 26% |
+| On disk | 0% | 0% | 0% | 0% |
+| Waiting for a core that another tenant had | 7% | 7% | 8% | 8% |
+| Idle, waiting for frames | 56% | 51% | 50% | 51% |
+| Why the last were last | The three slowest were in Stockholm, furthest from the origin | Distance: the median from Bangkok is 238 ms, and from New York 111 | Not traced | The three slowest had their standby in Stockholm, 130 ms away |
+
+The edges still wait more than they work, and what a
+spectator waits for is distance and the timeout. The join remains above twice its limit. It was not traced further.
