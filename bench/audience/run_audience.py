@@ -166,7 +166,7 @@ def summarize_shards(arguments: argparse.Namespace, shards: Sequence[Summary]) -
 def summarize_fault(shards: Sequence[Summary], failed_urls: Sequence[str], fault_time_s: float) -> Summary:
     """Separates the spectators who lost their edge from the others. A refusal as full ends an unexplained gap."""
     histograms: dict[str, Counter[str]] = {"displaced_unexplained_gap_ms": Counter(), "others_gap_ms": Counter()}
-    for spectator in (spectator for shard in shards for spectator in shard["spectators"]):
+    for spectator in (spectator for shard in shards for spectator in shard.get("spectators", [])):
         instant_times_s = spectator.get("last_instant_s", {})
         if any(instant_times_s.get(url, 0) > fault_time_s - 0.5 for url in failed_urls):
             histograms["displaced_unexplained_gap_ms"][str(spectator["longest_unexplained_gap_ms"])] += 1
