@@ -6,5 +6,7 @@
   libsndfile believes a WAV header, whose size has 32 bits.
 - **Fix:** The expected length comes from a scan without that limit, so the existing check refuses the file and names the time.
   Playing across the damage would shift the rest against the beat. A WAV or AIFF file beyond its header's range is refused.
+- **A failed attempt:** The library's own scan without the limit took a picture in a tag for 7 s of frames, as a second tester (a
+  model) found. Only runs of adjacent frames count now.
 - **Cost:** One more scan of an MP3 file's headers.
 - **Tests:** `damaged_mp3_is_silently_shortened` and `wav_piece_over_4_gib_is_cut`.

@@ -9,13 +9,14 @@
   newer bundle. A restored token under its old name needed no change: the installer keeps the file that replaced it.
 - **Rejected:** Refusing every value that was in force before forbids a second public show. One time for the whole file lets an
   unrelated edit of the restored file pass. A chain of predecessors passes an image from between two equal values.
+- **A second tester (a model)** found four holes, which are closed: `bundle` named only the first outdated setting, lost the times with
+  `bundles/`, ignored the listener's address, hosts and origins, and let a file from the future block a restriction.
 - **Cost:** To alternate between two space files with different access settings, `touch` the one in use.
 - **Tests:** `restored_disk_image_restores_access` and `test_an_older_space_file_makes_a_show_public_only_after_a_new_edit`.
 
 ## What no fix can cover
 
 - An older file that is copied without its time has the same content and time as a deliberate edit back to that content, which
-  must be installed. `copied_older_space_file_restores_access` is expected to fail. The same holds for a restored file that is
-  edited after `bundles/` was lost.
+  must be installed. `copied_older_space_file_restores_access` is expected to fail.
 - A new machine has no record of what was withdrawn, and a restored image has none either. Neither knows that the token of such
   an image is withdrawn.

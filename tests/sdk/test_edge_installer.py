@@ -215,14 +215,25 @@ class EdgeInstallerTest(unittest.TestCase):
         self.write_ticket_bundles()
         self.assertEqual(self.install_bundle().stdout, b"reloaded\n")
         shutil.copy2(older_file, space_file)
+        shutil.rmtree(self.root / "bundles")
         result = subprocess.run([EXECUTABLE, "bundle", space_file], capture_output=True, check=False)
         self.assertEqual(result.returncode, 2)
-        self.assertIn(b"would change public", result.stderr)
-        shutil.rmtree(self.root / "bundles")  # Only the edge's machine still knows of the tickets.
+        self.assertIn(b"eu-edge-0 public, eu-edge-0 show;", result.stderr)
+        (self.root / "space/access-times.txt").unlink()  # Only the edge's machine still knows of the tickets.
         run_program(EXECUTABLE, "bundle", space_file)
         self.assertIn(b"public is from an older space file", self.install_bundle().stderr)
         self.assertFalse(self.read_installed_audience()["public"])
         shutil.rmtree(self.root / "bundles")
+        (self.root / "space/access-times.txt").unlink()
         self.write_bundles(SPACE_FILE)
         self.assertEqual(self.install_bundle().stdout, b"reloaded\n")
         self.assertTrue(self.read_installed_audience()["public"])
+
+    def test_a_space_file_from_the_future_blocks_no_later_restriction(self):
+        self.create_key("shop")
+        self.write_ticket_bundles()
+        (self.root / "space.toml").write_text(SPACE_FILE)
+        os.utime(self.root / "space.toml", (2**32, 2**32))
+        run_program(EXECUTABLE, "bundle", "space.toml", cwd=self.root)
+        self.write_ticket_bundles()
+        self.assertEqual(self.install_bundle().stdout, b"reloaded\n")

@@ -26,7 +26,7 @@ constexpr int kMinSampleRate = 4000;
 constexpr int kMaxSampleRate = 768'000;
 // Of the length that a file states.
 constexpr Duration kMaxMissingDuration = 1s;
-constexpr long kMaxMp3JunkSize = 1024;  // The default of libmpg123.
+constexpr int kMinMp3RunLength = 4;
 // Of a WAV or AIFF file, whose first chunk states the size of the rest in 32 bits.
 constexpr uintmax_t kMaxChunkFileSize = uintmax_t{UINT32_MAX} + 8;
 constexpr const char* kConversionAdvice = "convert it with `ffmpeg -i FILE -ac 2 piece.flac`";
@@ -138,11 +138,10 @@ std::vector<int16_t> decode_file(SNDFILE* file, const SF_INFO& info) {
 
 using Mp3Decoder = std::unique_ptr<mpg123_handle, decltype(&mpg123_delete)>;
 
-// The stream ends where over max_junk_size bytes hold no frame. With -1, it ends with the file.
-Mp3Decoder open_mp3_file(const fs::path& path, const SF_INFO& info, long max_junk_size) {
+// The stream ends where over 1,024 bytes hold no frame.
+Mp3Decoder open_mp3_file(const fs::path& path, const SF_INFO& info) {
   Mp3Decoder decoder(mpg123_new(nullptr, nullptr), mpg123_delete);
   mpg123_param(decoder.get(), MPG123_ADD_FLAGS, MPG123_QUIET, 0);
-  mpg123_param(decoder.get(), MPG123_RESYNC_LIMIT, max_junk_size, 0);
   mpg123_format_none(decoder.get());
   mpg123_format(decoder.get(), info.samplerate, info.channels, MPG123_ENC_FLOAT_32);
   if (mpg123_open(decoder.get(), path.c_str()) != MPG123_OK || mpg123_scan(decoder.get()) != MPG123_OK)
@@ -150,11 +149,31 @@ Mp3Decoder open_mp3_file(const fs::path& path, const SF_INFO& info, long max_jun
   return decoder;
 }
 
+// Counts the samples of all runs of adjacent frames. Other data, such as a picture in a tag, imitates single frames.
+sf_count_t count_mp3_samples(const fs::path& path) {
+  const Mp3Decoder decoder(mpg123_new(nullptr, nullptr), mpg123_delete);
+  mpg123_param(decoder.get(), MPG123_ADD_FLAGS, MPG123_QUIET, 0);
+  mpg123_param(decoder.get(), MPG123_RESYNC_LIMIT, -1, 0);
+  if (mpg123_open(decoder.get(), path.c_str()) != MPG123_OK) return 0;
+  sf_count_t sample_count = 0;
+  int run_length = 0;
+  for (off_t end_offset = 0;;) {
+    const int result = mpg123_framebyframe_next(decoder.get());
+    mpg123_frameinfo frame{};
+    if ((result != MPG123_OK && result != MPG123_NEW_FORMAT) || mpg123_info(decoder.get(), &frame) != MPG123_OK)
+      return sample_count;
+    const off_t offset = mpg123_framepos(decoder.get());
+    run_length = offset == end_offset ? run_length + 1 : 1;
+    end_offset = offset + frame.framesize;
+    if (run_length >= kMinMp3RunLength) sample_count += mpg123_spf(decoder.get());
+  }
+}
+
 // libsndfile stops at the estimated length, which cuts off most of a file with a variable rate and no Xing header.
 std::vector<int16_t> decode_mp3_file(const fs::path& path, SF_INFO info) {
   // Tags or other data may follow the last frame, so such data counts as damage only if further frames follow it.
-  info.frames = std::max<sf_count_t>(0, mpg123_length(open_mp3_file(path, info, /*max_junk_size=*/-1).get()));
-  const Mp3Decoder decoder = open_mp3_file(path, info, kMaxMp3JunkSize);
+  const Mp3Decoder decoder = open_mp3_file(path, info);
+  info.frames = std::max<sf_count_t>(mpg123_length(decoder.get()), count_mp3_samples(path));
   return decode_samples(info, [&](std::span<float> block, const char*& /*error*/) {
     size_t size = 0;
     while (mpg123_read(decoder.get(), block.data(), block.size_bytes(), &size) == MPG123_NEW_FORMAT && size == 0) {

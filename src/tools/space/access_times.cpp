@@ -1,7 +1,8 @@
 #include "tools/space/access_times.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <sstream>
 
@@ -9,49 +10,81 @@
 #include "core/base/units.h"
 #include "platform/files/read_file.h"
 #include "platform/security/content_hash.h"
+#include "platform/security/private_file.h"
 
 namespace viewcast {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array kGatewayKeys{"starts_off_air", "local_networks", "token_file", "viewer_credential",
-                                  "trusted_proxies"};
-// The installer recognizes a withdrawn ticket key by its content.
-constexpr std::array kEdgeKeys{"public", "show", "viewer_sites", "token_file", "trusted_proxies"};
+// The last `listen` of a file is that of [http]. The installer recognizes a withdrawn ticket key by its content.
+constexpr std::array kGatewayKeys{"starts_off_air", "local_networks", "viewer_credential", "listen",
+                                  "token_file",     "allowed_hosts",  "allowed_origins",   "trusted_proxies"};
+constexpr std::array kEdgeKeys{"public",     "show",          "viewer_sites",    "listen",
+                               "token_file", "allowed_hosts", "allowed_origins", "trusted_proxies"};
 constexpr size_t kMaxFileSize = size_t{64} << 20;
 
-// Returns the rest of the first line that starts with `prefix`, or "" if there is none.
+struct DatedValue {
+  std::string hash;  // Empty if no value is known.
+  int64_t time_us = 0;
+};
+
+std::string read_optional_file(const fs::path& path) {
+  return fs::exists(path) ? read_file(path, kMaxFileSize) : "";
+}
+
+// Returns the rest of the last line that starts with `prefix`, or "" if there is none. The first line never matches.
 std::string find_line_suffix(const std::string& text, const std::string& prefix) {
-  std::istringstream lines(text);
-  for (std::string line; std::getline(lines, line);) {
-    if (line.starts_with(prefix)) return line.substr(prefix.size());
-  }
-  return {};
+  const size_t offset = text.rfind(fmt::format("\n{}", prefix));
+  if (offset == std::string::npos) return {};
+  const size_t start = offset + 1 + prefix.size();
+  return text.substr(start, text.find('\n', start) - start);
+}
+
+DatedValue find_value(const std::string& comments, const std::string& prefix) {
+  DatedValue value;
+  std::istringstream(find_line_suffix(comments, prefix)) >> value.hash >> value.time_us;
+  return value;
 }
 
 }  // namespace
 
-std::string format_access_times(const std::string& settings, const fs::path& path, const fs::path& space_file) {
-  const std::string previous_text = fs::exists(path) ? read_file(path, kMaxFileSize) : "";
-  const int64_t edit_time_us =
-      std::chrono::file_clock::to_sys(fs::last_write_time(space_file)).time_since_epoch() / 1us;
+AccessTimes::AccessTimes(fs::path space_file, const fs::path& space_directory)
+    : space_file_(std::move(space_file)),
+      path_(space_directory / "access-times.txt"),
+      stored_comments_(read_optional_file(path_)) {}
+
+std::string AccessTimes::add_settings(const std::string& settings, const fs::path& path) {
+  const std::string bundled_text = read_optional_file(path);
+  const int64_t now_us = std::chrono::system_clock::now().time_since_epoch() / 1us;
+  const int64_t edit_time_us = std::min<int64_t>(
+      std::chrono::file_clock::to_sys(fs::last_write_time(space_file_)).time_since_epoch() / 1us, now_us);
   std::string comments;
   for (const char* key : path.stem() == "edge" ? kEdgeKeys : kGatewayKeys) {
-    const std::string prefix = fmt::format("# Access setting: {} {} ", path.parent_path().filename().string(), key);
-    const std::string hash = format_hash(find_line_suffix(settings, fmt::format("{} = ", key)));
-    std::string previous_hash;
-    int64_t previous_time_us = 0;
-    std::istringstream(find_line_suffix(previous_text, prefix)) >> previous_hash >> previous_time_us;
-    if (!previous_hash.empty() && hash != previous_hash && edit_time_us < previous_time_us) {
-      throw InputError(
-          fmt::format("{0}: would change {1} in {2}, but is older than the space file that set it; if the change is "
-                      "intended, run: touch {0}",
-                      space_file.string(), key, path.string()));
+    const std::string name = fmt::format("{} {}", path.parent_path().filename().string(), key);
+    const std::string prefix = fmt::format("# Access setting: {} ", name);
+    DatedValue value = std::ranges::max(find_value(bundled_text, prefix), find_value(stored_comments_, prefix), {},
+                                        &DatedValue::time_us);
+    if (std::string hash = format_hash(find_line_suffix(settings, fmt::format("{} = ", key))); hash != value.hash) {
+      // A time from a fast clock shows nothing about the space file's age, and must not block a restriction.
+      if (edit_time_us < value.time_us && value.time_us <= now_us) outdated_settings_.push_back(name);
+      value = {std::move(hash), std::max(edit_time_us, value.time_us > now_us ? value.time_us + 1 : 0)};
     }
-    comments += fmt::format("{}{} {}\n", prefix, hash, hash == previous_hash ? previous_time_us : edit_time_us);
+    comments += fmt::format("{}{} {}\n", prefix, value.hash, value.time_us);
   }
+  comments_ += comments;
   return comments;
+}
+
+void AccessTimes::store_file() const {
+  if (!outdated_settings_.empty()) {
+    throw InputError(
+        fmt::format("{0}: would change these settings, but is older than the space file that set them: {1}; "
+                    "correct all of them, or if the changes are intended, run: touch {0}",
+                    space_file_.string(), fmt::join(outdated_settings_, ", ")));
+  }
+  const std::string text = fmt::format("# Generated by `viewcast bundle`.\n{}", comments_);
+  if (text != stored_comments_) write_private_file(path_, text);
 }
 
 }  // namespace viewcast

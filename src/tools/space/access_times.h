@@ -5,16 +5,32 @@
 // HASH is of the setting's value. TIME, in Unix microseconds, is the modification time of the space file that changed
 // the setting to that value, so an unrelated edit keeps it. viewcast-install-bundle refuses a value that is older than
 // the installed one, as it is in a bundle from a restored disk image or from an older space file.
+//
+// The space's directory has a copy of all comments, because operators delete the bundles.
 #pragma once
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
 namespace viewcast {
 
-// Returns the comments for `settings`, the TOML text that is about to replace the bundle's file `path`. Throws
-// InputError if space_file changes a setting, and is older than the value in `path`.
-std::string format_access_times(const std::string& settings, const std::filesystem::path& path,
-                                const std::filesystem::path& space_file);
+// Every function throws InputError.
+class AccessTimes {
+ public:
+  AccessTimes(std::filesystem::path space_file, const std::filesystem::path& space_directory);
+
+  // Returns the comments for `settings`, the TOML text that is about to replace the bundle's file `path`.
+  std::string add_settings(const std::string& settings, const std::filesystem::path& path);
+  // Throws instead, and names each setting, if the space file changes some and is older than their values.
+  void store_file() const;
+
+ private:
+  std::filesystem::path space_file_;
+  std::filesystem::path path_;
+  std::string stored_comments_;
+  std::string comments_;
+  std::vector<std::string> outdated_settings_;
+};
 
 }  // namespace viewcast

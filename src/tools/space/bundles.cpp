@@ -148,6 +148,7 @@ class BundleBuilder {
       for (const Identity& viewer : site.viewers) add_client(viewer, site.addresses, has_revoked_edge_);
     }
     if (!credential_errors_.empty()) throw InputError(fmt::format("{}", fmt::join(credential_errors_, "\n")));
+    access_times_.store_file();
     return std::move(files_);
   }
 
@@ -206,8 +207,7 @@ class BundleBuilder {
     for (auto file = files_.lower_bound(bundle); file != files_.end() && file->first.parent_path() == bundle; ++file)
       text += fmt::format(" {}", file->first.filename().string());
     files_[path] =
-        fmt::format("{}\n{}{}", text,
-                    format_access_times(settings, options_.output_directory / path, options_.space_file), settings);
+        fmt::format("{}\n{}{}", text, access_times_.add_settings(settings, options_.output_directory / path), settings);
   }
 
   void add_client(const Identity& client, const std::vector<std::string>& server_addresses, bool needs_revocations) {
@@ -241,6 +241,7 @@ class BundleBuilder {
   }
 
   const BundleOptions& options_;
+  AccessTimes access_times_{options_.space_file, options_.space_directory};
   const SpaceFile& space_;
   const SpaceDirectory& directory_;
   std::map<Identity, CredentialSerial> serials_;
