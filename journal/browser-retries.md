@@ -31,3 +31,27 @@ that all edges share.
 A viewer delivers nothing that was captured before its start, because its predecessor may have delivered that. A browser's start was the
 edge's hello. It is now its first attempt to connect, at which the predecessor has ended too. So the handshake and the frame's path
 overlap, and the edge's cached frames count. An older frame is never safe, since the predecessor's edge may have been faster.
+
+With a handshake of 400 ms and frames that take 220 ms, the first instant came after 430 ms instead of 660 ms. In one pair of runs on 106
+machines, the median fell from 316 to 248 ms. One of 30,000 joins there had a false `unsynchronized`, and none before. Its cause is not traced.
+
+## One of two edges loses power
+
+`run_audience.py --fault power --window-s 21` ran with one core for each edge, on a busy machine. With 2,800 spectators, the load generator
+was 83 to 92% busy, so part of each gap is its own. The columns have three alternating runs, except that one run of the release was lost to an error in the script.
+
+| 2,800 spectators | 2e04b4ef | With these changes, and the new admission |
+| --- | --- | --- |
+| Connections | 26,911; 28,074 | 12,210; 14,606; 14,198 |
+| Spectators with 95% of their frames | 1,054; 1,151 | 2,065; 1,327; 1,329 |
+| Refusals as `site_down` | 8,264; 9,055 | 0; 1,150; 2,336 |
+| The lost edge's spectators are served or refused: median, ms | Not recorded | 445; 467; 519 |
+| The same: 99%, ms | Not recorded | 1,008; 2,779; 3,395 |
+| The other spectators' longest gap: 90%, ms | Not recorded | 1,056; 4,591; 14,228 |
+
+An earlier run of 2e04b4ef, at a quieter time, had 15,444 connections and 1,803 such spectators. With 1,400 spectators and `max_viewers = 1000`,
+which leaves the generator half idle, everybody was served or refused within 650 ms, in one run.
+
+**What stands in the way.** The edges were over 80% busy before the fault, and the survivor also refused some of its own spectators. The benchmark cannot
+separate the rest of the tail from its generator on six cores. A connection for the edge and one or two for the standby are needed without any fault, and
+further attempts go to the dead edge, where they cost nothing.

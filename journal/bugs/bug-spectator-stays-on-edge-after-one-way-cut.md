@@ -6,5 +6,6 @@
   although a second edge was available. A cut of both directions cost 0.3 s.
 - **Cause:** By reading, `EdgeSelector::advance` checks only received packets and the offer. The edge sends no frames to a
   silent viewer, but keeps its fast heartbeats for `kPauseTimeout`, and its offer stays available.
-- **Fix:** Open.
-- **Test:** The case `spectator_stays_on_edge_after_one_way_cut`.
+- **Fix:** The edge withdraws its offer after 450 ms of silence. A viewer's heartbeat to its selected edge is now 80 ms
+  instead of 500 ms. The tester's case then had gaps of 0.08 s, in two runs.
+- **Test:** `EdgeFailover.ASpectatorLeavesAnEdgeThatNoLongerReceivesItsPackets` replaces that real-time case.

@@ -180,7 +180,7 @@ TEST(EdgeFailover, AnEdgeLeavesAnOriginWhosePacketsReachNoOtherSite) {
   run.simulation.run_until(7500ms);
   EXPECT_EQ(run.get_edge_status(kEdgeSiteIndex, 0).origin_site_name, "a");
   run.finish_audience_run();
-  EXPECT_EQ(run.count_missed_frames(9s, 11s), 0);
+  EXPECT_EQ(run.count_missed_frames(8s, 11s), 0);
 }
 
 TEST(EdgeFailover, AnEdgeLeavesAParentWithin2SOfItsFirstLateFrames) {
