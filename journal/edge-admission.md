@@ -28,6 +28,7 @@ as much as the session itself, and 0.21 ms for a session without frames.
 | No cost for a join | A burst that fitted was refused in part, in 1 of 2 runs on 2 cores and in 2 of 3 with 10,000 on 8 cores | An opened session counts as 1.5 s of a viewer. None was refused in 5 runs on 2 cores |
 | Hold the count for 20 s after ending viewers | After one overload, 8 threads on one core stayed at 1,377 viewers with every layer | The averaged limit restarts from that count. Another run rose from 2,103 to 3,025 |
 | Admit up to a load of 0.85 | A crowd's handshakes saturated the loop, and up to 213 of 6,000 had no answer at the end. One run served 3,852 of 4,200, where `overloaded_edge_never_reports_full` assumes that at most 90% or all fit | 0.8. The two were not compared in alternating runs; it probably costs 6 to 10% of the viewers |
+| Admit up to 100% of the budget as frame bytes | A tester (a model) found a 30 Mbps line congested by the headers of 1,250-byte frames | Each viewer adds 40 kbit/s |
 | Admit up to 93% of the uplink's budget | An edge with one-layer cameras took fewer viewers than `plan` states | 100% |
 | The browsers' budget for native viewers, without pacing | 12 simulated viewers on 12 Mbps lost 132 of 1,440 frames of layer 0 in 4 s | With pacing 1, but 254 at four times the rates. A datagram byte counts as 1.125, which gives 162 there and 0 to 14 in three other cases |
 | Native viewers' bytes unknown to the pacer for the children | 123 lost frames beside three children, in the simulator | `set_uplink_charging`: 0 |
@@ -63,6 +64,9 @@ bench/audience/run_audience.py --edge-cores 0 --studio-cores 1 --load-cores 2-7 
 - The survivor's own spectators' gaps were not recorded separately.
 - Native viewers whose layer 0 takes over 60% of the uplink can still lose up to 11% of it in the simulator. Each path's estimator takes
   the shared queue for its own, and lowers that viewer's budget.
+- If the line is slower than `uplink_mbps` states, the sessions' own link budgets fall, and admission takes that for room: with a line
+  7% short, 70 were admitted and 21 served (before: 60 and 19). Counting the requested rates instead would waste the uplink whenever
+  spectators rank more than their own lines carry.
 - No real cgroup quota was run. Eight threads on one core stood in for it, and collapsed in two runs before the retries were paced by
   cores and reductions were spaced. The default number of threads now follows the quota.
 - The profile of a full edge is flat: kernel 39%, viewcast 35%, AES-GCM 8%, and no function of ours above 4% (`make_schedule`). The cost

@@ -9,6 +9,9 @@ namespace {
 
 // Newcomers are admitted until layer 0 takes the whole budget. It may grow to this share, which the line still carries.
 constexpr double kMaxBaseShare = 1.04;
+// The headers of a session's messages and frames. The budget's margin covers them only for larger frames than layer
+// 0's.
+constexpr BitRate kSessionOverheadRate = BitRate::from_mbps(0.04);
 // Lets a backlog drain although the budget is used up. It is within the margin that the budget leaves on the line.
 constexpr double kPacingFactor = 1.04;
 // Until viewers are ended, an excess costs the lowest ranks. One of up to this share comes and goes with the views.
@@ -74,7 +77,8 @@ std::optional<SessionEndReason> AdmissionController::find_member_refusal(const M
   const EgressDemand total = sum_demand();
   const size_t session_count = total.receiving_count + total.waiting_count;
   const BitRate expected_rate =
-      total.base_rate + (stream_rate_ * (total.get_ranking_length() * static_cast<double>(total.waiting_count + 1))) +
+      (kSessionOverheadRate * static_cast<double>(session_count + 1)) + total.base_rate +
+      (stream_rate_ * (total.get_ranking_length() * static_cast<double>(total.waiting_count + 1))) +
       (total.packet_rate * (1 + (1 / static_cast<double>(std::max<size_t>(session_count, 1)))));
   // A view that exceeds the whole uplink still gets its first ranks.
   if (member.is_edge && budget_.egress_rate && session_count > 0 && expected_rate > get_base_capacity())
@@ -216,7 +220,8 @@ SharedBudget AdmissionController::divide_budget(const Member& member, const Egre
 }
 
 size_t AdmissionController::remove_excess_demand(TimePoint now, Member& member, const EgressDemand& total) {
-  const BitRate base_rate = total.protected_rate + total.packet_rate;
+  const BitRate base_rate =
+      total.protected_rate + total.packet_rate + (kSessionOverheadRate * static_cast<double>(total.receiving_count));
   if (total.receiving_count > 0) {
     const BitRate mean_rate = total.get_stream_rate();
     stream_rate_ = now < excess_time_ + kPeakRateLifetime ? std::max(stream_rate_, mean_rate) : mean_rate;

@@ -111,7 +111,7 @@ TEST(EdgeAdmission, OneThreadMayUseTheWholeUplink) {
 
 TEST(EdgeAdmission, EveryThreadGetsLayer0BeforeAnyGetsAnUpperLayer) {
   EdgeProcess edge(2);
-  edge.set_egress_rate(kViewerBaseRate * 9.01);
+  edge.set_egress_rate(kViewerBaseRate * 9.7);
   edge.add_viewers(0, 2);
   edge.run_for(1s);
   edge.add_viewers(1, 7);
@@ -178,7 +178,7 @@ TEST(EdgeAdmission, NeitherAWideViewNorTheOthersSoundCountsForEachWaitingViewer)
 
 TEST(EdgeAdmission, ANewcomerWithAWideViewLosesItsLowRanksAndEndsNobody) {
   EdgeProcess edge(2, 1000, {.cameras = std::vector<CameraOptions>(16)});
-  edge.set_egress_rate(kViewerBaseRate / 2 * 31.5);
+  edge.set_egress_rate(kViewerBaseRate / 2 * 35.5);
   for (size_t count = 0; count < 30; ++count) edge.threads[count % 2]->add_viewer().set_ranking({0, 1});
   edge.run_for(2s);
   edge.add_viewers(1, 1);
@@ -194,7 +194,17 @@ TEST(EdgeAdmission, ASmallExcessOfTheUplinkEndsViewersOnlyIfItLasts) {
   edge.run_for(8s);
   EXPECT_EQ(edge.count_served_viewers(/*layer=*/0, /*camera_index=*/2), 20);
   edge.run_for(5s);
-  EXPECT_THAT(edge.count_served_viewers(), testing::AnyOf(17, 18));
+  EXPECT_THAT(edge.count_served_viewers(), testing::AnyOf(16, 17));
+}
+
+TEST(EdgeAdmission, TheHeadersOfSmallFramesCount) {
+  EdgeProcess edge(1);
+  edge.set_egress_rate(kViewerBaseRate * 20.1);
+  for (int count = 0; count < 20; ++count) {
+    edge.add_viewers(0, 1);
+    edge.run_for(300ms);
+  }
+  EXPECT_EQ(edge.threads[0]->viewers.size(), 18);
 }
 
 TEST(EdgeAdmission, ASteadyOverloadOfCpuTimeEndsNoViewerAndIsAlwaysReported) {
