@@ -20,6 +20,9 @@ their own.
 - [flicker](flicker.md): Layer drops on full uplinks
 - [added-latency](added-latency.md): The latency beyond the fastest path
 - [where-the-time-goes-studios](where-the-time-goes-studios.md): Where the time goes between studios
+- [where-the-time-goes-studio-day](where-the-time-goes-studio-day.md): Where the time and the points go on `studio_day`
+- [latency-tail](latency-tail.md): The tail of the added latency, late wakeups and the longest blank
+- [key-frame-trees](key-frame-trees.md): Two designs for key frames that gained nothing
 - [coverage-ranker](coverage-ranker.md): Ranking cameras by the surface that they add
 - [pose-prediction](pose-prediction.md): Prefetching from a predicted pose
 
@@ -46,6 +49,7 @@ their own.
 
 ## Capacity
 
+- [downlink-headroom](downlink-headroom.md): Why full downlinks overflowed
 - [capacity-estimation](capacity-estimation.md): Capacity from a fitted queue model
 - [bottleneck-model](bottleneck-model.md): One model for shapers, policers, TCP and Wi-Fi
 - [bottleneck-benchmarks](bottleneck-benchmarks.md): The estimator on each kind of bottleneck
@@ -112,6 +116,9 @@ their own.
 - [websocket-write-path](websocket-write-path.md): The write path of an edge's WebSockets
 - [home-lines](home-lines.md): Browsers that share a slow line
 - [edges](edges.md): Edges, and the isolation of the audience
+- [edge-admission](edge-admission.md): Admission at an edge
+- [handshake-scheduling](handshake-scheduling.md): Handshakes at a full listener
+- [browser-retries](browser-retries.md): When a browser retries, and when it leaves its edge
 - [edge-failover](edge-failover.md): A browser's move to another edge
 - [where-the-time-goes](where-the-time-goes.md): Where the time goes in a public show on many machines
 - [viewer-page](viewer-page.md): The page's VR, reloads and bundling
@@ -175,6 +182,7 @@ their own.
 
 ## Test methods
 
+- [fragile-schedules](fragile-schedules.md): Stored schedules that pass only by their trace
 - [simulator-design](simulator-design.md): How the simulator advances time
 - [link-emulator](link-emulator.md): The link emulator and the launcher
 - [multi-machine-testbed](multi-machine-testbed.md): The testbed on many machines

@@ -34,7 +34,7 @@ Two tests that already have a verdict are also looser:
 
 ## Since that check
 
-These changes have had no second reader:
+[The second check](#the-second-check) has the verdicts on the first four:
 
 - `TakeConvergenceTest` checks the last command in both end states, and requires full agreement in 240 of its 300 seeds.
 - The flood's case has its timeout of 0.2 s again, and passed 12 of 12 runs on a loaded machine.
@@ -55,3 +55,72 @@ Each of these is as strict or stricter, by a model that did not write the change
 | Sdk.osc, `SampleRateMonitorTest`, `Browser.director` | A time tag of 1970 is valid; capture intervals; her own track is listed, but not subscribed |
 | Sdk.capture | One volume key alone is valid |
 | `ScriptedPeer`, `TrackWorkload` | Frames carry the air digest; an exited publisher answers nothing |
+
+## The second check
+
+A model that wrote none of the changes read them. It ran only the few tests for which a row gives a result.
+
+### From a2331990 to 0e45a7ba and c05035dc
+
+No checker, fuzzer or generator of schedules changed. Files that are not named only gained tests or followed a changed signature.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `LastHopBudget.ASaturatedLoopEndsFewNewcomers*` | 45 saturated samples instead of 23 | **Weaker in time.** The first sessions now end after 4.1 s (measured), so the old test fails. The bounds of 45 to 59 served viewers are the same. The manual states 3 to 4.5 s |
+| `ViewerCoreTest.AServerThatRefusesTheViewerIsNotDown*` | It clears the refusal itself, since the dialer now keeps it | **Weaker, with the product.** A refusal expired after 4 s. It now stands 18 to 19 s after its edge has gone silent (measured), against the 2 s for which a reason may be false. `TheRefusalOfAnEdgeThatHasSinceFailed*` requires it at 12 s and its end by 25 s. It is a known issue |
+| `LastHopBudget.ABusyLoopRefusesNewcomersBefore*` | It requires layer 0 for all 20 viewers, instead of an upper layer for 10 | Changed on purpose. Upper layers at the first refusal are no longer checked. The manual promises that they are withheld first |
+| `OptionalClaimsLeave12Percent*` | The limit is 88% instead of 75% | Changed on purpose. It bounds the limit more narrowly, and no promise names it |
+| Sdk.air, `test_a_camera_goes_off_the_air_before_it_connects` | Exit code 3, the applied `off`, and 0 with `--absent` | Stricter |
+| `edge_test.ts`, "a full edge fails its health check" | No redirection to a killed edge; the same redirection once that edge runs; a refused page's notice | Stricter |
+| `GivesEachConnectionToTheLoopWithTheFewest`, `CpuQuota` | More assertions | Stricter |
+| The TLS tests of `HttpServerTest`, `GatewayBrowsers`, `EdgeFailover`, `DataEpochTableTest`, `server_dialer_test`, `last_hop/show.cpp` | Shared setup, or new signatures | As strict |
+| Seven cases that moved to the regressions | They must pass. Their steps and limits are the same | Stricter. The text of `only_gateway_loses_confirmed_page_command` now says that a gap suffices, which its check always accepted |
+| Six schedules that moved to the regressions | They must pass | Stricter, but nobody traced why they pass. That is no evidence of a fix |
+| `Cases.load` | It runs only on 16 cores or more | As strict: its intermittent cases were skipped on fewer |
+
+#### Deleted cases
+
+All were expected failures that passed either way.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `native_viewers_lose_layer_0_on_full_edge` | Replaced by `EdgeUplink.*` | Guarded: all three fail without the budget (run). **The remaining loss of up to 11% of layer 0 has no expected-failure test.** The tests use rates at which it does not show |
+| `edge_budget_ignores_child_edges` | Replaced by `ViewersGetWhatTheChildEdgesLeave` and `edge_limits_browsers_by_its_uplink` | Guarded: the first fails if the children's rate is ignored (run). No test has browsers and child edges together |
+| `full_edge_keeps_blank_spectators` | Replaced by `TheNewestOfAnEarlyAudience*` and `edge_limits_browsers_by_its_uplink` | Guarded. The move of the ended spectators to a second real edge is no longer checked |
+| `one_full_thread_refuses_all_newcomers` | Replaced by `OneThreadMayHaveAllViewers*` and `GivesEachConnection*` | Guarded |
+| `overloaded_edge_evicts_admitted_spectators`, `overloaded_edge_never_reports_full` | Replaced by `ASteadyOverloadOfCpuTime*` and `AMonitorsHandshakePrecedes*` | Guarded with a modelled load. Only a benchmark now overloads a real edge's CPU |
+| `full_edge_redirects_to_dead_edge` | Replaced by `RedirectTargets.*` and `edge_test.ts` | Guarded |
+| `bandwidth_refusal_reported_as_unreachable` | Replaced by `RefusedBrowserTest` | Guarded, for five reasons |
+| `short_origin_outage_evicts_spectators` | Replaced by `NobodyMovesWhileAllEdges*` and `ViewerHub.AnEdgeWithoutAParent*` | Guarded, in the browser and in the edge |
+| `reload_with_long_revocation_list_blanks_spectators` | Replaced by `ACopyOfTheRulesSharesTheRevokedIds` | The cause is guarded. Other slow work on a frame loop during a reload would pass |
+| `studio_without_poses_feeds_every_edge` | Replaced by `OriginSlotTest` | Guarded |
+| `edge_keeps_parent_that_stopped_feeding`, `spectator_stays_on_edge_after_one_way_cut`, `edge_keeps_origin_that_reaches_no_site` | Replaced by three `EdgeFailover` tests | As strict or stricter, in the simulator: 1 s and 0.7 s instead of 1.5 s, and no missed frame from 4 s |
+
+#### New tests
+
+None was found that cannot fail.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The three cases of `regressions/load` | Required, on real time | They depend on the machine's speed. `edge_limits_browsers_by_its_uplink` accepts only 18 to 22 served spectators. Not run in this review |
+| Five new or changed tests of `HttpServerTest` and `EventLoopTest`; two of `GatewayWebService` and `GatewayBrowsers` | Real threads and sockets | No failure in 197 and 19 runs on a busy machine, at a7e8610f |
+| `wildcard_recording_misses_restarted_site` | It expects exit code 1 | Any other failure of `record` passes it too. Only its control excludes that |
+| `EdgeAdmission.*` | Several rates and bounds were refitted as the admission limits changed | They record the present limits. `ThreadsShareACpuQuota` now accepts 13 viewers instead of 15 |
+
+### Earlier changes, against 2e04b4ef
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `cause_oracle.cpp` | Split into five more source files | The same statement by statement, but for one line. **Looser for spectators:** the limit of `clock_error` adds twice the longest delay of any link to an edge, even one that the spectator does not use, and its last hop's delay |
+| `reason_checks.cpp` | Exact spans instead of samples; `off_air` is accepted if the camera recorded it | Slightly looser, and right: it now accepts only statuses that were true |
+| `partial_cut_test` | "Rival" became "Claimant" | As strict |
+| `site_runner.py` | Edges, spectators and a reliable subscriber | Stricter. The field workload has more kinds of fault, so its seeds draw other plans |
+| `last_hop/show.cpp` | Reconnection, a track's name, and a count of instants out of order | As strict |
+| `director_test.ts` | "She does not hear herself" checks her subscriptions and the label "not sending", not an empty list | Changed on purpose: she now hears colleagues. Every other assertion remains, and several are new |
+| `record_by_pose_misses_returning_studio` | Its setup moved to a harness | As strict: the same times, poses and exit code |
+| `copies_for_crashed_gateway_fill_downlink`, `pacing_makes_messages_late`, `site_scope_loses_distant_top_rank`, `distant_lower_rank_costs_higher_ranks` | Deleted | Each has a deterministic test of a similar scenario that allows no loss, except that the last one's tolerates one pending frame. Three still failed 1 to 3 of 40 loaded runs on real processes, which nothing tests now |
+| `handshake_flood_from_many_addresses` (d7c4a10a) | The timeout is 0.2 s again | As strict for another member's Hello. The replayed member's own Hello is no longer checked, by design |
+| Sdk.access (d7c4a10a) | It repairs the keys before it expects "needs a restart" | As strict. A new credential beside damaged keys is no longer covered |
+| Sdk.edge_installer (d7c4a10a) | It asserts a reload and then a restart | As strict, for the edge's role. The gateway's role uses the same code |
+| `TakeConvergenceTest` (d7c4a10a) | The last command in both end states; full agreement in 240 of 300 seeds | It is the requested remedy. Up to 60 seeds may still skip the check of agreement. The test is newer than 2e04b4ef |
+| `paused_publisher_loses_messages` (a2331990) | The publisher stops itself between two messages | The same pause and no loss, so the withdrawn track's bug would still show. Narrower: a stop with an accepted but unsent message is no longer exercised |

@@ -4,6 +4,7 @@
 
 Each file says whether its bug is fixed. [The status](../status-bug-round.md) summarizes them.
 
+- [`air off --camera N` exited with 0 while the gateway knew no camera](bug-air-off-confirms-camera-of-site-without-cameras.md)
 - [`air off` exited with 0 although a replaced gateway was known](bug-air-off-confirms-despite-replaced-gateway.md)
 - [`air off --camera 4` exited with 0 on a site with cameras 0 to 3](bug-air-off-confirms-mistaken-camera.md)
 - [With TLS, the manual's `air off` failed](bug-air-off-fails-with-tls.md)
@@ -13,6 +14,7 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [short pauses of a source make `audio receive` miss `--delay-ms`](bug-audio-pause-delays-voice.md)
 - [`audio send` exits with a false sample rate](bug-audio-send-exits-with-false-rate.md)
 - [the OSC bridge miscounts its undelivered cues at the exit](bug-bridge-miscounts-undelivered-cues.md)
+- [Bug: a brief dip of the capacity evicts a copy for good](bug-brief-dip-evicts-a-copy-for-good.md)
 - [`bundle` lifts a viewer's limit after a restore](bug-bundle-lifts-limit-after-restore.md)
 - [a burst of cues drains at a fraction of the rate that repairs have](bug-burst-of-cues-drains-slowly.md)
 - [Cached messages expire while a subscriber waits for earlier ones that nobody has](bug-cache-expires-behind-lost-messages.md)
@@ -23,14 +25,17 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [`capture` publishes the dancers that only an off-air camera sees](bug-camera-off-air-leaks-dancer-positions.md)
 - [after Ctrl-C on a `capture` with a driver, `air off` exited with 3](bug-capture-with-driver-omits-closure.md)
 - [a partition of 30 s loses reliable messages](bug-catch-up-outlasts-retention.md)
+- [Bug: the children of a nearly full parent move in herds](bug-children-move-in-herds.md)
 - [A clock step in two jumps is believed](bug-clock-step-in-two-jumps-is-believed.md)
 - [a close view of one of many dancers ranks no stream](bug-close-view-of-group-ranks-no-stream.md)
+- [Bug: a link that drops most packets from a full queue keeps its estimate, and is called lossy](bug-collapsed-link-is-called-lossy.md)
 - [`complete_time_us` ignores the clock error](bug-complete-time-ignores-clock-error.md)
 - [`complete_time_us` passes a message whose publication is delayed far more than the previous one's](bug-complete-time-passes-delayed-message.md)
 - [the complete time passes a capture that is published later](bug-complete-time-passes-unpublished-capture.md)
 - [A second export deleted the first one's file](bug-concurrent-export-deletes-other-mp4.md)
 - [Two installers at once lost a confirmed revocation](bug-concurrent-installers-lose-revocation.md)
 - [a page's command that is confirmed just before a crash is lost](bug-confirmed-page-command-is-lost-in-crash.md)
+- [Bug: a copy moves below a relay that no longer waits for it, and evicts another track](bug-copy-moves-below-relay-that-no-longer-waits.md)
 - [an edge that was short of CPU time while it sent nothing refuses every stream for good](bug-cpu-limit-of-zero-never-ends.md)
 - [frames that depend on off-air pictures leave the studio](bug-cut-off-camera-leaks-dependent-frames.md)
 - [The dashboard's `off` failed while the page showed a sibling's figures](bug-dashboard-off-fails-after-failover.md)
@@ -41,14 +46,20 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [a directory whose images decode slowly loses them without a warning](bug-directory-skips-images-silently.md)
 - [The first `take start` of a distant site without a recorder gave a take with a gap](bug-distant-take-start-has-gap.md)
 - [`doctor` said "off the air" just after `air on`](bug-doctor-contradicts-air-on.md)
+- [Bug: spectators who join before the show overfill an edge, and never move](bug-early-audience-overfills-edge.md)
 - [a bundle without `revoked_tickets` admits revoked tickets again](bug-edge-bundle-without-list-readmits-tickets.md)
 - [An edge keeps an origin whose packets reach no other site](bug-edge-keeps-origin-that-reaches-no-site.md)
 - [An edge keeps a parent that has stopped feeding it](bug-edge-keeps-parent-that-stopped-feeding.md)
+- [Bug: an edge with room refuses newcomers or streams, because one thread's share is used up](bug-edge-limits-are-split-among-threads.md)
 - [An edge's reload ignored `viewer_sites`](bug-edge-reload-ignores-viewer-sites.md)
 - [the reliable subscribers of an edge lose messages after a short outage](bug-edge-subscribers-share-repair-rate.md)
+- [Bug: an edge's uplink budget ignores native viewers and child edges](bug-edge-uplink-ignores-native-viewers-and-children.md)
 - [An edge did not pass on a revocation list that it got by a reload](bug-edge-withholds-reloaded-list.md)
+- [Edges take a studio's only slot from each other without end](bug-edges-contend-for-slot-without-end.md)
 - [An empty part blocked the whole merge](bug-empty-part-blocks-merge.md)
+- [Bug: a gateway that takes over behind an empty policer never measures it](bug-empty-policer-is-never-measured.md)
 - [ended tracks use up a wildcard subscriber's limit](bug-ended-tracks-stay-subscribed.md)
+- [After an outage of over 65 s, a reliable subscription skipped a publisher's first messages without a gap](bug-expired-subscription-skips-first-messages.md)
 - [`export` hid gaps and the end of the take](bug-export-hides-gaps.md)
 - [`export` was silent about the gaps that a take only counts](bug-export-hides-unlisted-gaps.md)
 - [A video was empty after a stage had moved](bug-export-is-empty-after-stage-moves.md)
@@ -58,8 +69,13 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [An outage at a site that only watches failed the take](bug-fault-at-viewing-site-fails-take.md)
 - [Firefox freezes at Play on the take page](bug-firefox-deadlocks-on-output-latency.md)
 - [A full connection table stalled the listener](bug-full-connection-table-stalls-listener.md)
+- [Full downlinks overflow, and lose frames of every layer](bug-full-downlinks-overflow.md)
+- [Bug: a full edge redirects the link to a dead edge](bug-full-edge-redirects-to-dead-edge.md)
+- [A stalled gateway lost its browsers' demand](bug-full-task-queue-loses-browser-demand.md)
 - [ticket ids after a line's first comma are silently not revoked](bug-further-ticket-ids-on-line-stay-valid.md)
+- [Bug: a viewer that never gets a key frame in time breaks the other streams' chains](bug-futile-key-frames-break-other-chains.md)
 - [After many restarts, `air off` named a gateway that had stopped gracefully](bug-graceful-stop-is-forgotten-after-many-restarts.md)
+- [A full edge's `/healthz` and first refusals waited behind the retries](bug-health-checks-wait-behind-handshakes.md)
 - [an exception discards a viewer hub's inputs](bug-hub-continues-without-its-inputs.md)
 - [a hung driver behind a shell script is never replaced](bug-hung-driver-behind-script.md)
 - [an inside subscriber gets `withheld` after a cut](bug-inside-subscriber-gets-withheld.md)
@@ -67,15 +83,20 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [The edge's installer and `systemctl reload` succeeded for a refused reload](bug-installer-reports-refused-reload.md)
 - [an installation after a package's upgrade restarts the earlier release's process](bug-installer-restarts-process-of-earlier-package.md)
 - [the installers confirm a bundle that lacks a file](bug-installers-accept-incomplete-bundle.md)
+- [Bug: instants wait until their deadline for a layer that is still joining](bug-instants-wait-for-joining-layer.md)
 - [An index of over 64 MiB counted as damage](bug-large-index-is-ignored.md)
+- [Bug: a track stays on a detour whose frames every viewer drops as late](bug-late-detour-looks-timely.md)
 - [the OSC bridge loses cues that should wait their turn](bug-late-messages-bypass-track-rate.md)
 - [Messages that expire before the poll do not make a track lossy](bug-late-poll-loss-is-not-reported.md)
 - [`--learn-room` refused a FIFO whose writer ended within 8 s](bug-learn-room-refuses-short-fifo.md)
 - [a person during `--learn-room` erases the dancers](bug-learned-room-keeps-passer-by.md)
+- [A long gap stalled a reliable subscription that had no live packets](bug-long-gap-stalls-subscription-without-live-route.md)
+- [A damaged MP3 file, or a WAV file of over 4 GiB, was cut short without a message](bug-long-or-damaged-piece-is-cut-short.md)
 - [a gap is `lost` although another gateway has the messages](bug-lost-gap-ignores-other-caches.md)
 - [`merge` dropped audio after a read error](bug-merge-drops-audio-after-read-error.md)
 - [`merge` misstated damage, and repeated gaps](bug-merge-misstates-damage.md)
 - [A take was complete although a site started 1.6 s late](bug-merge-omits-late-start-of-site.md)
+- [Bug: a track's stated rate follows a moderate step only after seconds](bug-moderate-rate-step-is-followed-slowly.md)
 - [An MP4 export on a full disk exited with 0](bug-mp4-export-on-full-disk-exits-0.md)
 - [The pictures of an MP4 file drifted from its sound](bug-mp4-picture-drifts-from-sound.md)
 - [a timed `cancel` discards later commands](bug-music-cancel-discards-later-commands.md)
@@ -95,11 +116,13 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [one camera's fault ends the whole rig](bug-one-camera-ends-rig.md)
 - [The only recorder of a space did not resume its take after a crash](bug-only-recorder-forgets-its-take.md)
 - [a new link in an open page's tab sent the new token to a revoked gateway](bug-open-page-passes-new-token-to-removed-gateway.md)
+- [A short outage of the origin makes every browser change edges](bug-origin-outage-moves-whole-audience.md)
 - [a bridge with a wildcard listener sends to itself](bug-osc-bridge-sends-to-itself.md)
 - [a broadcast `--send-to` loses every cue](bug-osc-broadcast-loses-cues.md)
 - [with `--delay-ms`, a takeover swaps cues](bug-osc-delay-reorders-cues.md)
 - [a bundle with a long-past time tag is refused](bug-osc-old-time-tag-is-refused.md)
 - [output latency silences distant voices](bug-output-latency-silences-voices.md)
+- [Bug: an edge without CPU time admits and evicts spectators in a cycle, and reports that it has room](bug-overloaded-edge-evicts-and-readmits.md)
 - [The page showed no take while one was being recorded](bug-page-misreports-the-take.md)
 - [a page resends an off-air command as on-air data](bug-page-resends-off-air-command.md)
 - [The page sends a new token to a removed gateway, and forgets the other edges](bug-page-sends-new-token-to-removed-gateway.md)
@@ -109,15 +132,20 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [Quoted ids in `revoked_tickets` revoked nothing](bug-quoted-ticket-ids-revoke-nothing.md)
 - [`record` accepted the loss of a stream's first 3 s](bug-record-accepts-late-start-of-running-camera.md)
 - [The Record button moves under the pointer](bug-record-button-moves-under-pointer.md)
+- [`record` counted an exited publisher's fetched messages as lost](bug-record-counts-fetched-message-as-lost.md)
 - [`record` with a wildcard missed an outage in which the site's gateway restarted](bug-record-wildcard-misses-outage-with-restart.md)
 - [`record` with a wildcard missed an outage of up to 5 s](bug-record-wildcard-misses-short-outage.md)
 - [Recorders followed different takes](bug-recorders-follow-different-takes.md)
 - [A refused WAV export left 4.3 GB](bug-refused-long-wav-export-leaves-file.md)
+- [Refused spectators are told `unreachable` or `site_down`](bug-refused-spectators-read-unreachable.md)
+- [Refused spectators repeat their handshakes every 2 s, however many they are](bug-refused-spectators-retry-every-2-s.md)
 - [a track that overloads the uplink is refused on one link after another](bug-refused-track-overloads-uplink-through-relays.md)
+- [Bug: `viewcast_edge_refused_viewers_total` stays 0](bug-refused-viewers-metric-stays-zero.md)
 - [a relayed site never fetches the last messages of a publisher that has exited](bug-relayed-subscriber-loses-last-messages.md)
 - [a reliable subscriber never learns of a short-lived publisher](bug-reliable-subscriber-misses-short-lived-publisher.md)
 - [A reliable subscriber gets nothing over a route that exceeds the deadline](bug-reliable-subscriber-on-slow-route-gets-nothing.md)
 - [a reliable subscription that starts in an outage begins too early](bug-reliable-subscription-starts-early.md)
+- [A reload with a long list of revoked tickets stopped all frames](bug-reload-of-long-ticket-list-stops-frames.md)
 - [The warning for a removed edge or gateway names the wrong credential](bug-removed-machine-keeps-access.md)
 - [`takes/on-air/` holds messages from an off period](bug-repair-lacks-private-mark.md)
 - [A recorder on a spare disk repeated its site's part number](bug-replacement-recorder-repeats-part-number.md)
@@ -125,29 +153,37 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [Saving the shop's public key with other line ends ended every spectator's session](bug-resaved-ticket-key-ends-sessions.md)
 - [a restarted OSC bridge drops its timed cues, and a restarted player its position](bug-restart-drops-cues-and-music-position.md)
 - [a restarted OSC bridge judged its stored cues by the machine's clock](bug-restarted-bridge-ignores-space-clock.md)
+- [A restarted gateway listed two publishers of a track in the wrong order](bug-restarted-gateway-swaps-epochs.md)
 - [a restarted publisher's cues overtake its predecessor's](bug-restarted-publisher-overtakes-predecessor.md)
 - [A restore does not recover the edges' credentials](bug-restore-forgets-edge-credentials.md)
 - [after a restore, `bundle` does not name a removed machine's credential](bug-restore-hides-removed-machine.md)
+- [A new bundle from a restored disk image or an older space file restored wider access](bug-restored-space-file-restores-access.md)
 - [A publisher that returns after a temporary replacement gets no repairs](bug-returned-publisher-is-never-repaired.md)
 - [a browser's revocation check fails open](bug-revocation-check-fails-open.md)
 - [a rig file with one of the two volume keys is refused](bug-rig-file-requires-both-volume-keys.md)
 - [a machine's second RealSense never opens](bug-second-realsense-never-opens.md)
 - [A second recorder at a site doubled every frame and the sound](bug-second-recorder-duplicates-frames.md)
+- [Each short silence of a busy edge starts and aborts a handshake with another](bug-short-silences-restart-handshakes.md)
 - [A silent connection to an edge never timed out](bug-silent-standby-never-times-out.md)
 - [`viewcastsink` takes the arrival times of a source behind a mixer as exact](bug-sink-misses-source-behind-mixer.md)
 - [A reliable subscriber gets neither messages nor a gap for a publisher that its site has forgotten](bug-site-forgets-exited-publishers.md)
+- [A browser keeps a slow edge, and an edge needs 4 to 8 s to leave a slow parent](bug-slow-edge-or-parent-is-kept.md)
 - [At 0.1 frames per second, every take was incomplete](bug-slow-frame-rate-fails-every-take.md)
+- [Bug: key frames that a thin uplink makes late are refused as `unreachable`](bug-slow-key-frames-are-called-unreachable.md)
 - [A source in a container hung after Ctrl-C or SIGTERM](bug-source-in-container-hangs-after-signal.md)
 - [A spectator stays on an edge that no longer receives its packets](bug-spectator-stays-on-edge-after-one-way-cut.md)
+- [A page that stalls answers a view change late](bug-stalled-page-answers-view-late.md)
 - [A restarted publisher overtakes its predecessor if the standby admits it first](bug-standby-epoch-precedes-running-one.md)
 - [other sites miss the first message of a returning publisher](bug-standby-packet-overtakes-admission.md)
 - [A disk error of a take that `start` ended was reported nowhere](bug-start-hides-disk-error-of-earlier-take.md)
 - [The tally light and the list of watchers deny the audience](bug-status-omits-audience.md)
+- [A gateway's status requests blocked its browsers' frames](bug-status-requests-block-browser-frames.md)
 - [`take stop` confirmed a take that one studio had left off the air](bug-stop-confirms-privately-ended-part.md)
 - [`take stop` and the page confirmed a take whose recorder had crashed](bug-stop-confirms-take-of-restarted-recorder.md)
 - [`take stop` returned while the previous take was not on the disk](bug-stop-ignores-unwritten-earlier-take.md)
 - [A take that was stopped off the air resumed at `air on`](bug-stopped-take-resumes-at-air-on.md)
 - [a stored `load` ended every restarted music player](bug-stored-load-ends-every-player.md)
+- [A studio without camera poses fed up to 16 edges](bug-studio-without-poses-feeds-every-edge.md)
 - [After a recorder's machine was suspended, no studio could stop the take](bug-suspended-recorder-undoes-take-stop.md)
 - [a failed fsync deletes credentials that the ledger lists](bug-sync-error-deletes-issued-credentials.md)
 - [A take was complete although a recorder had missed a whole track](bug-take-ignores-outage-of-recorder-without-cameras.md)
@@ -157,12 +193,18 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [`take start` reported gaps in a complete take](bug-take-start-reports-false-gaps.md)
 - [Talk cannot be switched on after her gateway dies](bug-talk-needs-dead-gateway.md)
 - [a timed OSC take command from the off period is published as on-air data](bug-timed-osc-take-command-leaves-studio.md)
+- [TLS records exceeded the negotiated length, and alerts were not sent](bug-tls-records-exceed-negotiated-length.md)
 - [A track that stops just before a take makes it incomplete](bug-track-stopped-before-take-fails-it.md)
+- [New tracks and repeated track requests stalled a frame loop](bug-track-subscriptions-stall-frame-loop.md)
+- [Bug: copies move from relay to relay for ever on thin uplinks](bug-transits-seem-faster-than-holders.md)
 - [A loss after 100 withheld gaps left a take complete](bug-unlisted-loss-leaves-take-complete.md)
 - [a TLS key that the service cannot read stops a running gateway](bug-unreadable-tls-key-stops-gateway.md)
 - [A recorder resumed a take whose stop it could not store](bug-unstored-stop-resumes-take.md)
 - [intrinsics that vary between frames defeat `--learn-room`, and cost frames](bug-varying-intrinsics-stall-capture.md)
+- [Bug: an idle edge refuses every newcomer for bandwidth while its audience waits with sound](bug-waiting-audience-with-sound-fills-idle-edge.md)
 - [A take command from off the air left the studio if it waited for its gateway](bug-waiting-take-command-leaves-studio.md)
+- [Bug: one newcomer with a wide view ends spectators who were admitted before it](bug-wide-newcomer-ends-admitted-spectators.md)
+- [Bug: a viewer on the studio's busy Wi-Fi is charged to the uplink](bug-wifi-viewer-is-charged-to-the-uplink.md)
 - [`record` with a wildcard misses an outage of 2 to 3.2 s](bug-wildcard-recording-misses-idle-link-outage.md)
 
 ## The work on 0.4.0
