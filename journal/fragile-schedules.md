@@ -52,3 +52,13 @@ nor rule out noise.
 
 Six expected failures pass now, and are regressions: 661, 875, 81021382, 90007478, 96003185 and 96003694. Their causes are not traced.
 753 and 47009446 pass in about a third of the patterns, and remain expected failures.
+
+## New seeds
+
+The fixes did not lower the failures of new schedules measurably: 9 of the 3,000 seeds from 300001 failed on a2331990, and 8 afterwards.
+Six are the same. The other two are now expected failures. On 12 more seeds of each schedule, both versions fail about equally:
+
+| Schedule | Violation | a2331990 | Now |
+| --- | --- | --- | --- |
+| `rank_order.reason_301391` | After a link's two delays swap, streams are refused as `unsynchronized` for seconds | 2 | 3 |
+| `invariant.useless_layer_301528` | A site receives a layer without the one below | 7 | 6 |
