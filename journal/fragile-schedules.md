@@ -56,9 +56,12 @@ Six expected failures pass now, and are regressions: 661, 875, 81021382, 9000747
 ## New seeds
 
 The fixes did not lower the failures of new schedules measurably: 9 of the 3,000 seeds from 300001 failed on a2331990, and 8 afterwards.
-Six are the same. The other two are now expected failures. On 12 more seeds of each schedule, both versions fail about equally:
+Six are the same. On 12 more seeds of each of the other two schedules, both versions fail about equally:
 
 | Schedule | Violation | a2331990 | Now |
 | --- | --- | --- | --- |
-| `rank_order.reason_301391` | After a link's two delays swap, streams are refused as `unsynchronized` for seconds | 2 | 3 |
+| Seed 301391 | After a link's two delays swap, streams are refused as `unsynchronized` without a cause | 2 | 3 |
 | `invariant.useless_layer_301528` | A site receives a layer without the one below | 7 | 6 |
+
+The second is an expected failure. The first breaks a safety rule, which no stored schedule may, so it has no test. It is open, and
+`search-faults --first-seed 301391 --count 1` shows it.
