@@ -92,6 +92,7 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [a person during `--learn-room` erases the dancers](bug-learned-room-keeps-passer-by.md)
 - [A long gap stalled a reliable subscription that had no live packets](bug-long-gap-stalls-subscription-without-live-route.md)
 - [A damaged MP3 file, or a WAV file of over 4 GiB, was cut short without a message](bug-long-or-damaged-piece-is-cut-short.md)
+- [Longer routes are taken for a full downlink](bug-longer-routes-raise-downlink-headroom.md)
 - [a gap is `lost` although another gateway has the messages](bug-lost-gap-ignores-other-caches.md)
 - [`merge` dropped audio after a read error](bug-merge-drops-audio-after-read-error.md)
 - [`merge` misstated damage, and repeated gaps](bug-merge-misstates-damage.md)
@@ -105,6 +106,7 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [`music load NUMBER` loads another piece than the one that `status` lists](bug-music-load-number-selects-other-piece.md)
 - [a piece that does not fit the memory ends the player](bug-music-long-piece-ends-player.md)
 - [the music's status repeats a command that was refused off the air](bug-music-status-repeats-off-air-command.md)
+- [Outside viewers behind a near, jittery tunnel take layers from other studios](bug-near-tunnel-viewers-take-the-uplink.md)
 - [A new reliable subscriber gets old messages of an epoch that leaves the catalog](bug-new-subscriber-gets-unlisted-epoch.md)
 - [one spectator's request can stop all sound on an edge](bug-nonexistent-tracks-displace-real-ones.md)
 - [a publisher that exits off the air leaves no `withheld` gap](bug-off-air-exit-leaves-no-withheld-gap.md)
