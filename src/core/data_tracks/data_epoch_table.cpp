@@ -58,6 +58,7 @@ std::vector<DataEpochRecord> DataEpochTable::list_records() const {
                        .last_private_sequence = epoch.summary.get_last_private_sequence(),
                        .last_capture_time = epoch.summary.get_last_capture_time(),
                        .activity_time = epoch.activity_time,
+                       .retention_extension = std::max(off_air_time_, epoch.activity_time) - epoch.activity_time,
                        .is_closed = epoch.is_closed});
   }
   return records;
@@ -67,7 +68,7 @@ void DataEpochTable::restore_records(TimePoint now, std::span<const DataEpochRec
   for (const DataEpochRecord& record : records) {
     const auto& [descriptor, last_sequence] = record.epoch;
     if (!record.epoch.is_valid() || descriptor.get_id().site != context_.site ||
-        record.activity_time + kRetentionTime < now)
+        record.activity_time + record.retention_extension + kRetentionTime < now)
       continue;
     const TimePoint activity_time = std::min(record.activity_time, now);
     Epoch* epoch = find_or_add_epoch({descriptor.get_id(), descriptor.epoch}, activity_time);
@@ -77,6 +78,8 @@ void DataEpochTable::restore_records(TimePoint now, std::span<const DataEpochRec
     epoch->activity_time = activity_time;
     epoch->is_closed = record.is_closed;
     restore_time_ = now;
+    if (record.retention_extension > 0s)
+      off_air_time_ = std::max(off_air_time_, std::min(record.activity_time + record.retention_extension, now));
   }
 }
 
@@ -192,7 +195,10 @@ void DataEpochTable::merge_epoch(const Key& key, Epoch& epoch) {
 
 DataEpochTable::Routes DataEpochTable::update_epochs(TimePoint now,
                                                      std::span<const DataTrackDescriptor> admitted_tracks) {
-  if (context_.access->is_off_air(std::nullopt)) off_air_time_ = now;
+  if (context_.access->is_off_air(std::nullopt)) {
+    off_air_time_ = now;
+    if (!epochs_.empty() && off_air_revision_timer_.poll_expiry(now)) ++revision_;
+  }
   for (const DataTrackDescriptor& descriptor : admitted_tracks) {
     if (Epoch& epoch = epochs_[{descriptor.get_id(), descriptor.epoch}]; !epoch.is_running) epoch.start_time = now;
   }
@@ -239,12 +245,13 @@ const DataSummary* DataEpochTable::find_summary(const DataTrackId& track, uint32
   return entry != epochs_.end() ? &entry->second.summary : nullptr;
 }
 
-bool DataEpochTable::has_successor(const DataTrackId& track, uint32_t epoch) const {
+bool DataEpochTable::has_successor(TimePoint now, const DataTrackId& track, uint32_t epoch) const {
   if (find_merged_epoch(track, epoch) != nullptr) return true;
   const auto get_order = [](const Epoch& value) { return std::pair(value.is_running, value.activity_time); };
   const auto entry = epochs_.find({track, epoch});
   return std::any_of(epochs_.lower_bound({track, 0}), epochs_.upper_bound({track, UINT32_MAX}), [&](const auto& other) {
-    return entry == epochs_.end() || get_order(other.second) > get_order(entry->second);
+    if (entry != epochs_.end()) return get_order(other.second) > get_order(entry->second);
+    return other.second.activity_time > restore_time_ || now > restore_time_ + kDataLogDuration;
   });
 }
 

@@ -22,10 +22,12 @@ struct DataEpochRecord {
   uint64_t last_private_sequence = 0;
   TimePoint last_capture_time;
   TimePoint activity_time;
+  Duration retention_extension{};  // From activity_time to the last time off the air, if that is later.
   bool is_closed = false;
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.epoch, self.last_private_sequence, self.last_capture_time, self.activity_time, self.is_closed);
+    return std::tie(self.epoch, self.last_private_sequence, self.last_capture_time, self.activity_time,
+                    self.retention_extension, self.is_closed);
   }
 };
 
@@ -57,14 +59,15 @@ class DataEpochTable {
 
   // Of the epochs that have a message.
   [[nodiscard]] std::vector<DataEpochRecord> list_records() const;
-  // It rises with each new message, and with each closed epoch.
+  // It rises with each new message, with each closed epoch, and periodically while the site is off the air.
   [[nodiscard]] uint64_t get_revision() const { return revision_; }
   // For the siblings, each track's in the order of the catalog.
   [[nodiscard]] std::vector<DataEpochEntry> list_entries(TimePoint now) const;
   // Null for an unknown epoch.
   [[nodiscard]] const DataSummary* find_summary(const DataTrackId& track, uint32_t epoch) const;
-  // Whether the track has a later epoch. An unknown epoch precedes all others.
-  [[nodiscard]] bool has_successor(const DataTrackId& track, uint32_t epoch) const;
+  // Whether the track has a later epoch. An unknown epoch precedes all others, except for those from before a
+  // restore: its publisher may have started after their records were written, and has kDataLogDuration to reconnect.
+  [[nodiscard]] bool has_successor(TimePoint now, const DataTrackId& track, uint32_t epoch) const;
   [[nodiscard]] bool is_closed(const DataTrackId& track, uint32_t epoch) const;
   // Whether the epoch has been silent for so long that its publisher, if it returns, has none of its messages.
   [[nodiscard]] bool is_log_expired(TimePoint now, const DataTrackId& track, uint32_t epoch) const;
@@ -104,6 +107,7 @@ class DataEpochTable {
   Epochs epochs_;
   std::map<DataTrackId, MergedEpoch> merged_epochs_;  // Past kMaxSiteEpochCount, the oldest is removed.
   uint64_t revision_ = 0;
+  IntervalTimer off_air_revision_timer_{10s};
   TimePoint restore_time_ = kDistantPast;
   TimePoint off_air_time_ = kDistantPast;  // Of the last update at which the site was off the air.
 };

@@ -80,7 +80,7 @@ PeerId DataRepairService::find_upstream_peer(TimePoint now, const DataRepairRequ
   if (request.track.site == context_.site) {
     const PeerId publisher = publishers_.find_peer(request.track, request.epoch);
     const bool is_running =
-        is_client_alive(now, context_, publisher) && !epochs_.has_successor(request.track, request.epoch);
+        is_client_alive(now, context_, publisher) && !epochs_.has_successor(now, request.track, request.epoch);
     return is_running ? publisher : PeerId::kNone;
   }
   for (const DataRouter* router : {&router_, &ended_router_}) {
@@ -125,7 +125,7 @@ void DataRepairService::answer_without_publisher(TimePoint now, DataRepairReques
   const bool has_visited_site =
       std::cmp_greater_equal(std::popcount(request.visited_gateway_mask), context_.config.site_gateways.size());
   if (!(has_visited_site && epochs_.is_closed(request.track, request.epoch)) &&
-      !epochs_.has_successor(request.track, request.epoch) &&
+      !epochs_.has_successor(now, request.track, request.epoch) &&
       !epochs_.is_log_expired(now, request.track, request.epoch))
     return;
   if (request.subscription_age) return_gap(1, 1, DataGapReason::kBeforeSubscription);

@@ -21,7 +21,8 @@ DataReliableBuffer::DataReliableBuffer(const DataTrackDescriptor& descriptor, Ti
     : descriptor_(descriptor),
       subscription_time_(subscription_time),
       min_sequence_(min_sequence),
-      window_size_(std::max<uint64_t>(uint64_t{2} * descriptor.messages_per_second, kMaxRequestedMessageCount)) {}
+      window_size_(std::max<uint64_t>(uint64_t{2} * descriptor.messages_per_second, kMaxRequestedMessageCount)),
+      end_sequence_(min_sequence) {}
 
 void DataReliableBuffer::record_arrival(TimePoint now, uint64_t next_sequence, uint64_t published_sequence) {
   arrival_time_ = now;
@@ -30,7 +31,7 @@ void DataReliableBuffer::record_arrival(TimePoint now, uint64_t next_sequence, u
   end_sequence_ = std::max(end_sequence_, published_sequence + 1);
   if (is_start_known_) return;
   next_sequence_time_ = std::min(next_sequence_time_, now);
-  next_sequence_ = std::min(next_sequence_, next_sequence);
+  next_sequence_ = std::min(next_sequence_, std::max(next_sequence, min_sequence_));
   is_start_known_ = next_sequence_ == min_sequence_;
 }
 
@@ -116,6 +117,14 @@ void DataReliableBuffer::assume_earliest_start(TimePoint now) {
   next_sequence_ -= std::min(max_count, next_sequence_ - min_sequence_);
   is_start_known_ = true;
   release_messages(now);
+}
+
+DataMessage DataReliableBuffer::abandon_messages(TimePoint now) {
+  expiry_time_ = now;
+  assume_earliest_start(now);
+  DataMessage gap{.epoch = descriptor_.epoch, .sequence = end_sequence_ - get_pending_count()};
+  gap.gap_message_count = get_pending_count();
+  return gap;
 }
 
 const DataGap* DataReliableBuffer::find_gap(uint64_t sequence) const {

@@ -37,6 +37,9 @@ class DataReliableBuffer {
   void record_unlisting(TimePoint now);
   // If the buffer has expired without its start, it takes the earliest one that the track's rate permits.
   void assume_earliest_start(TimePoint now);
+  // Expires the buffer, and returns one gap for all pending messages; its count may be 0. Destroy the buffer
+  // afterwards.
+  DataMessage abandon_messages(TimePoint now);
 
   // Returns the requests that are due. One that has no answer is repeated after retry_interval.
   std::vector<DataRepairRequest> poll_requests(TimePoint now, Duration retry_interval);
@@ -47,6 +50,8 @@ class DataReliableBuffer {
   // get_release_time must not be kNever.
   DataMessage take_message(TimePoint now);
 
+  [[nodiscard]] const DataTrackDescriptor& get_descriptor() const { return descriptor_; }
+  [[nodiscard]] size_t get_byte_count() const { return entry_byte_count_ + released_byte_count_; }
   [[nodiscard]] uint32_t get_epoch() const { return descriptor_.epoch; }
   [[nodiscard]] uint64_t get_last_sequence() const { return end_sequence_ - 1; }
   // Of the messages that are known to be published, and have not been taken.
@@ -92,8 +97,8 @@ class DataReliableBuffer {
   // The first message that is not released. Until is_start_known_, the subscription may start earlier.
   uint64_t next_sequence_ = kMaxDataSequence;
   TimePoint next_sequence_time_ =
-      kNever;                  // Until is_start_known_: every message before next_sequence_ was published by then.
-  uint64_t end_sequence_ = 1;  // Follows the newest message that is known to be published.
+      kNever;              // Until is_start_known_: every message before next_sequence_ was published by then.
+  uint64_t end_sequence_;  // Follows the newest message that is known to be published.
   // Follows the epoch's last message, or is 0. It is obsolete once a stalled publisher continues.
   uint64_t final_end_sequence_ = 0;
   std::map<uint64_t, Entry> entries_;

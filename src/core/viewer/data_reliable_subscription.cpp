@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 #include <ranges>
+#include <utility>
 
 #include "core/base/error.h"
 
@@ -21,8 +22,44 @@ DataReliableSubscription::Buffers::iterator DataReliableSubscription::find_buffe
 DataReliableBuffer& DataReliableSubscription::get_buffer(const DataTrackDescriptor& descriptor) {
   const auto buffer = find_buffer(descriptor.epoch);
   if (buffer != buffers_.end()) return *buffer;
-  if (buffers_.size() == kMaxEpochCount) buffers_.pop_front();
-  return buffers_.emplace_back(descriptor, start_time_);
+  return buffers_.emplace_back(descriptor, start_time_, find_removed_end(descriptor.epoch).value_or(1));
+}
+
+std::optional<uint64_t> DataReliableSubscription::find_removed_end(uint32_t epoch) const {
+  const auto entry = std::ranges::find(removed_epochs_, epoch, &RemovedEpoch::epoch);
+  return entry != removed_epochs_.end() ? std::optional(entry->end_sequence) : std::nullopt;
+}
+
+void DataReliableSubscription::remove_buffer(const Buffers::iterator& buffer) {
+  if (buffer->is_start_known()) removed_epochs_.push_front({buffer->get_epoch(), buffer->get_last_sequence() + 1});
+  if (removed_epochs_.size() > kMaxRemovedEpochCount) removed_epochs_.pop_back();
+  buffers_.erase(buffer);
+}
+
+void DataReliableSubscription::remove_old_buffers(TimePoint now) {
+  size_t backlog_count = 0;
+  size_t backlog_byte_count = 0;
+  while (backlog_count + kMaxEpochCount < buffers_.size()) {
+    const auto buffer = buffers_.begin() + static_cast<ptrdiff_t>(backlog_count);
+    if (buffer->get_pending_count() > 0 || buffer->expects_messages()) {
+      ++backlog_count;
+      backlog_byte_count += buffer->get_byte_count();
+    } else {
+      remove_buffer(buffer);
+    }
+  }
+  for (; backlog_count > kMaxBacklogEpochCount || backlog_byte_count > kMaxBacklogByteCount; --backlog_count) {
+    DataReliableBuffer& buffer = buffers_.front();
+    backlog_byte_count -= buffer.get_byte_count();
+    DataMessage gap = buffer.abandon_messages(now);
+    if (overflow_gap_) {
+      overflow_gap_->message.gap_message_count += gap.gap_message_count;
+    } else if (gap.is_gap()) {
+      overflow_gap_ = {buffer.get_descriptor(), std::move(gap)};
+      overflow_time_ = now;
+    }
+    remove_buffer(buffers_.begin());
+  }
 }
 
 void DataReliableSubscription::record_unlisting(TimePoint now) {
@@ -42,11 +79,17 @@ void DataReliableSubscription::record_route(TimePoint now, const DataRoute& rout
   auto successor = find_buffer(route.descriptor.epoch);
   for (const auto& [descriptor, last_sequence] : std::views::reverse(route.ended_epochs)) {
     const auto buffer = find_buffer(descriptor.epoch);
-    successor = buffer != buffers_.end() ? buffer : buffers_.emplace(successor, descriptor, start_time_);
+    if (buffer != buffers_.end()) {
+      successor = buffer;
+    } else {
+      const std::optional<uint64_t> removed_end = find_removed_end(descriptor.epoch);
+      if (removed_end && last_sequence < *removed_end) continue;
+      successor = buffers_.emplace(successor, descriptor, start_time_, removed_end.value_or(1));
+    }
     successor->receive_end(now, last_sequence);
   }
   record_merged_epoch(now, route, missed_sequence);
-  while (buffers_.size() > kMaxEpochCount) buffers_.pop_front();
+  remove_old_buffers(now);
 }
 
 uint64_t DataReliableSubscription::find_missed_sequence(const DataRoute& route) {
@@ -54,8 +97,8 @@ uint64_t DataReliableSubscription::find_missed_sequence(const DataRoute& route) 
   const auto& [descriptor, last_sequence] = route.merged_epoch->epoch;
   const uint32_t newest_epoch = route.merged_epoch->newest_epoch;
   // The route that listed an epoch has also accounted for all earlier ones.
-  if (find_buffer(newest_epoch) != buffers_.end() || (merged_epoch_ && merged_epoch_->newest_epoch == newest_epoch) ||
-      (!route.ended_epochs.empty() && find_buffer(route.ended_epochs.front().descriptor.epoch) != buffers_.end()))
+  if (is_epoch_known(newest_epoch) || (merged_epoch_ && merged_epoch_->newest_epoch == newest_epoch) ||
+      (!route.ended_epochs.empty() && is_epoch_known(route.ended_epochs.front().descriptor.epoch)))
     return 0;
   const bool has_same_id = merged_epoch_ && merged_epoch_->epoch.descriptor.epoch == descriptor.epoch;
   uint64_t known_count = has_same_id ? merged_epoch_->epoch.last_sequence : 0;
@@ -119,17 +162,23 @@ TimePoint DataReliableSubscription::get_request_time() const {
 }
 
 TimePoint DataReliableSubscription::get_release_time() const {
+  if (overflow_gap_) return overflow_time_;
   const size_t index = find_current_index();
   return index < buffers_.size() ? buffers_[index].get_release_time() : kNever;
 }
 
 DataMessage DataReliableSubscription::take_message(TimePoint now) {
   VIEWCAST_ASSERT(get_release_time() != kNever);
+  if (std::optional<OverflowGap> gap = std::exchange(overflow_gap_, std::nullopt)) return std::move(gap->message);
   return buffers_[find_current_index()].take_message(now);
 }
 
+const DataTrackDescriptor& DataReliableSubscription::get_next_descriptor() const {
+  return overflow_gap_ ? overflow_gap_->descriptor : buffers_.at(find_current_index()).get_descriptor();
+}
+
 TimePoint DataReliableSubscription::get_loss_time() const {
-  TimePoint time = kDistantPast;
+  TimePoint time = overflow_time_;
   for (const DataReliableBuffer& buffer : buffers_) time = std::max(time, buffer.get_loss_time());
   return time;
 }
@@ -137,6 +186,10 @@ TimePoint DataReliableSubscription::get_loss_time() const {
 DataProgress DataReliableSubscription::get_progress() const {
   DataProgress progress;
   for (const DataReliableBuffer& buffer : buffers_) progress.pending_message_count += buffer.get_pending_count();
+  if (overflow_gap_) {
+    progress.pending_message_count += overflow_gap_->message.gap_message_count;
+    return progress;
+  }
   for (size_t index = 0, count = std::min(find_current_index() + 1, buffers_.size()); index < count; ++index)
     progress.complete_time = std::max(progress.complete_time, buffers_[index].get_complete_time());
   return progress;

@@ -296,8 +296,16 @@ std::optional<DataDelivery> DataSubscriber::poll_message(TimePoint now) {
   const auto get_release_time = [this](const auto& entry) { return entry.second.get_release_time(deadline_); };
   while (get_next_poll_time() <= now) {
     Track& track = std::ranges::min_element(tracks_, {}, get_release_time)->second;
+    // A reliable subscription may hold more epochs than track.descriptors.
+    const DataTrackDescriptor* descriptor = nullptr;
+    std::optional<DataTrackDescriptor> reliable_descriptor;
+    if (track.reliable_subscription)
+      descriptor = &reliable_descriptor.emplace(track.reliable_subscription->get_next_descriptor());
     auto message = track.take_message(now, deadline_);
-    if (const DataTrackDescriptor* descriptor = message ? track.find_descriptor(message->epoch) : nullptr) {
+    if (!message) continue;
+    if (const DataTrackDescriptor* listed_descriptor = track.find_descriptor(message->epoch))
+      descriptor = listed_descriptor;
+    if (descriptor != nullptr) {
       const bool is_late = message->is_gap() || now > message->timing.earliest_time + deadline_;
       return DataDelivery{.descriptor = *descriptor, .message = std::move(*message), .is_late = is_late};
     }

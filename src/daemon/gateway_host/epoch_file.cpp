@@ -1,6 +1,9 @@
 #include "daemon/gateway_host/epoch_file.h"
 
+#include <fmt/format.h>
+
 #include "core/base/error.h"
+#include "core/base/xxhash.h"
 #include "core/wire/codec.h"
 #include "platform/files/read_file.h"
 #include "platform/log/log.h"
@@ -10,6 +13,7 @@ namespace viewcast {
 namespace {
 
 constexpr Duration kWritePollInterval = 2ms;
+constexpr size_t kChecksumSize = 16;
 
 struct StoredEpochs {
   static constexpr bool kIsCompact = true;
@@ -31,20 +35,36 @@ Duration read_unix_offset() {
          read_process_clock().time_since_epoch();
 }
 
-StoredEpochs read_epochs(const std::filesystem::path& path) try {
-  const std::string content = read_file(path, kMaxStateSize);
-  return decode_message<StoredEpochs>(ByteVector(content.begin(), content.end())).value_or(StoredEpochs{});
+std::string prepend_checksum(const ByteVector& body) {
+  return fmt::format("{:0{}x}", XXH64(body.data(), body.size(), 0), kChecksumSize).append(body.begin(), body.end());
+}
+
+std::vector<DataEpochRecord> read_records(const std::filesystem::path& path) try {
+  return parse_epoch_file(read_file(path, kMaxStateSize));
 } catch (const InputError&) {
   return {};
 }
 
 }  // namespace
 
+std::string format_epoch_file(std::vector<DataEpochRecord> records) {
+  StoredEpochs epochs{std::move(records)};
+  epochs.shift_times(read_unix_offset());
+  return prepend_checksum(encode_message(epochs));
+}
+
+std::vector<DataEpochRecord> parse_epoch_file(std::string_view content) {
+  if (content.size() <= kChecksumSize) return {};
+  const ByteVector body(content.begin() + kChecksumSize, content.end());
+  if (content != prepend_checksum(body)) return {};
+  StoredEpochs epochs = decode_message<StoredEpochs>(body).value_or(StoredEpochs{});
+  epochs.shift_times(-read_unix_offset());
+  return std::move(epochs.records);
+}
+
 EpochFile::EpochFile(TimePoint now, const std::filesystem::path& path, DataTrackService& tracks)
     : store_(tracks.get_epoch_store()), writer_(path) {
-  StoredEpochs epochs = read_epochs(path);
-  epochs.shift_times(-read_unix_offset());
-  tracks.restore_epochs(now, epochs.records);
+  tracks.restore_epochs(now, read_records(path));
 }
 
 EpochFile::~EpochFile() {
@@ -69,10 +89,7 @@ TimePoint EpochFile::advance(TimePoint now) {
 void EpochFile::start_write(TimePoint now) {
   std::optional<std::vector<DataEpochRecord>> records = store_.start_write(now);
   if (!records) return;
-  StoredEpochs epochs{std::move(*records)};
-  epochs.shift_times(read_unix_offset());
-  const ByteVector bytes = encode_message(epochs);
-  writer_.request_write({bytes.begin(), bytes.end()});
+  writer_.request_write(format_epoch_file(std::move(*records)));
   is_write_pending_ = true;
 }
 

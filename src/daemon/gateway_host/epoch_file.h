@@ -1,12 +1,16 @@
 // Keeps the records of the site's DataEpochTable in one file, SITE-gateway-INDEX.epochs. Their times are Unix times
-// there, since the process clock starts again with the machine. The file holds no message. A damaged one counts as
-// empty.
+// there, since the process clock starts again with the machine. The file starts with an XXH64 checksum of the rest in
+// hexadecimal, and holds no message. A damaged one counts as empty.
 #pragma once
 
 #include "core/data_tracks/data_track_service.h"
 #include "daemon/gateway_host/state_file_writer.h"
 
 namespace viewcast {
+
+// The records' times are on the process clock. Damaged content has no records.
+std::string format_epoch_file(std::vector<DataEpochRecord> records);
+std::vector<DataEpochRecord> parse_epoch_file(std::string_view content);
 
 class EpochFile {
  public:

@@ -1,7 +1,9 @@
 // The order of a track's epochs in the catalog, when the standby admits a publisher before the active gateway does.
 #include <gmock/gmock.h>
 
+#include "core/data_tracks/data_track_service.h"
 #include "core/gateway/gateway_network.h"
+#include "core/privacy/air_switch.h"
 #include "core/wire/data_repair_messages.h"
 
 namespace viewcast::gateway_test {
@@ -75,6 +77,49 @@ TEST_F(DataEpochTableTest, AnEpochThatASiblingHasJustEndedPrecedesItsKnownSucces
     network_.run_for(200ms);
   }
   EXPECT_THAT(list_epochs(), ElementsAre(2, 1));
+}
+
+DataEpochRecord make_record(TimePoint time) {
+  return {.epoch = {{"site0", "cues", "", 64'000, 10, 1}, 5}, .last_capture_time = time, .activity_time = time};
+}
+
+TEST_F(DataEpochTableTest, ARestoredEpochSucceedsAnUnknownOneOnlyAfterTheLogDuration) {
+  const TimePoint now(100s);
+  const std::array records = {make_record(now - 10s)};
+  const DataTrackId track = records[0].epoch.descriptor.get_id();
+  const GatewayConfig config = make_config(0);
+  GatewayContext context{.config = config, .site = track.site, .transport = viewer_->transport};
+  DataEpochTable table(context);
+  table.restore_records(now, records);
+  EXPECT_FALSE(table.has_successor(now + kDataLogDuration, track, 2));
+  EXPECT_TRUE(table.has_successor(now + kDataLogDuration + 1us, track, 2));
+  table.record_packet(now + 1s, {.track = track, .epoch = 3});
+  EXPECT_TRUE(table.has_successor(now + 1s, track, 2));
+}
+
+TEST(DataEpochRecordTest, TheRetentionOfAStoredEpochStartsAtTheLastTimeOffTheAir) {
+  GatewayNetwork network;
+  const GatewayConfig config = make_config(0);
+  GatewayNode& node = network.start_gateway(0, config);
+  const TimePoint start_time = node.get_time();
+  std::vector records = {make_record(start_time)};
+  const DataTrackId track = records[0].epoch.descriptor.get_id();
+  node.gateway.get_data_tracks().restore_epochs(start_time, records);
+  ScriptedPeer& viewer = network.connect_peer(node, {Role::kViewer, "site0", 0, "wall"});
+  network.run_for(4s);
+  node.gateway.get_air_switch().apply_command(node.get_time(), /*is_off_air=*/true, {});
+  DataEpochStore& store = node.gateway.get_data_tracks().get_epoch_store();
+  for (int index = 0; index < 30; ++index) {
+    network.run_for(1s);
+    records = store.start_write(node.get_time()).value_or(records);
+    store.finish_write();
+  }
+  GatewayContext context{.config = config, .site = track.site, .transport = viewer.transport};
+  for (const auto& [delay, expected_count] : {std::pair(20s, 1), {60s, 0}}) {
+    DataEpochTable table(context);
+    table.restore_records(start_time + DataEpochTable::kRetentionTime + delay, records);
+    EXPECT_EQ(table.list_records().size(), expected_count);
+  }
 }
 
 }  // namespace

@@ -89,6 +89,50 @@ TEST(DataReliableBufferTest, AnEndedEpochWithAnUnansweredStartYieldsItsGapBefore
   EXPECT_EQ(subscription.take_message(now).epoch, 2);
 }
 
+// Each epoch has one message, and precedes the next.
+void receive_epochs(DataReliableSubscription& subscription, uint32_t first_epoch, size_t epoch_count) {
+  for (uint32_t epoch = first_epoch; epoch < first_epoch + epoch_count; ++epoch) {
+    const DataTrackDescriptor descriptor{.messages_per_second = 10, .epoch = epoch};
+    subscription.record_unlisting(TimePoint(1s));
+    subscription.record_route(TimePoint(1s), {.descriptor = descriptor, .ended_epochs = {{descriptor, 1}}},
+                              /*is_running=*/false);
+    subscription.get_buffer(descriptor).receive_packet(TimePoint(1s), make_packet(1), {});
+  }
+}
+
+std::vector<DataMessage> take_messages(DataReliableSubscription& subscription) {
+  std::vector<DataMessage> messages;
+  while (subscription.get_release_time() != kNever) messages.push_back(subscription.take_message(TimePoint(1s)));
+  return messages;
+}
+
+TEST(DataReliableSubscriptionTest, AnOldEpochThatIsListedAgainRepeatsNoMessage) {
+  DataReliableSubscription subscription(TimePoint(0s));
+  for (uint32_t epoch = 1; epoch <= 80; ++epoch) {
+    receive_epochs(subscription, epoch, 1);
+    ASSERT_EQ(take_messages(subscription).size(), 1);
+  }
+  receive_epochs(subscription, 1, 5);
+  EXPECT_TRUE(take_messages(subscription).empty());
+  subscription.get_buffer({.epoch = 6}).receive_packet(TimePoint(1s), make_packet(2), {});
+  EXPECT_EQ(subscription.get_progress().pending_message_count, 1);
+}
+
+TEST(DataReliableSubscriptionTest, ALatePollYieldsEachMessageOrOneGapPastTheBacklogLimit) {
+  constexpr size_t kCapacity =
+      DataReliableSubscription::kMaxEpochCount + DataReliableSubscription::kMaxBacklogEpochCount;
+  DataReliableSubscription subscription(TimePoint(0s));
+  receive_epochs(subscription, 1, kCapacity + 7);
+  EXPECT_EQ(subscription.get_progress().pending_message_count, kCapacity + 7);
+  const std::vector<DataMessage> messages = take_messages(subscription);
+  ASSERT_EQ(messages.size(), kCapacity + 1);
+  EXPECT_EQ(messages[0].gap_message_count, 7);
+  for (size_t index = 1; index < messages.size(); ++index) {
+    EXPECT_EQ(messages[index].epoch, index + 7);
+    EXPECT_FALSE(messages[index].is_gap());
+  }
+}
+
 TEST(DataReliableBufferTest, AGapBeyondTheRequestedMessagesAdvancesATrackWithoutLivePackets) {
   DataReliableBuffer buffer({.messages_per_second = 10}, TimePoint(0s));
   const TimePoint now(80s);
