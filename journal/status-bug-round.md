@@ -5,18 +5,58 @@ network card was tested as hardware, and no unit ran under systemd. The [known i
 
 ## Open, worst first
 
-- **Leaks.** k8 was not attempted: a restored disk image equals the original. A bundle from an older space file can restore wider settings. The rest
-  of k3 remains. `air off --camera N` exits with 0 while the gateway knows no camera. None of these has a test.
-- **Lost data.** An exited publisher's last messages are missed if all its gateways restart or 32 successors exit. `complete_time_us` passes a
-  message whose delay jumps. A lone gateway's crash loses a confirmed page command. No fix of these was attempted. A wildcard recording misses an
-  outage of up to 5.2 s. Someone who stays in one place is learned as the room.
-- **Sections 3, 4 and 5** are not started, apart from the clock's step in two jumps. Their scripts are expected failures now, except the three that
-  need a build of 0.4.0. The pages' finds without a script have no test.
+- **Leaks.** An older space file that is copied without its modification time still restores wider access, and the rest of k3 remains.
+- **Lost data.** An exited publisher's last messages are missed without a gap after an outage of 10 minutes, or if it crashes with all its gateways.
+  `complete_time_us` passes a message whose delay jumps; two fixes failed. Someone who stays in one place is learned as the room.
+- **Caused by the speed work,** and kept because the old bug was worse:
+  - A refused browser reads `bandwidth` for 20 to 50 s after its edge has failed. It was 4 s, and C11 allows 2.
+  - [Viewers behind a near tunnel take uplink from other studios](bugs/bug-near-tunnel-viewers-take-the-uplink.md) (P8). No test.
+  - [Longer routes raise a downlink's headroom](bugs/bug-longer-routes-raise-downlink-headroom.md), which refuses a layer for up to 60 s. No test.
+  - A reliable subscription that starts in an outage of over 65 s can get a gap for earlier messages. No test.
+- **A refusal without a cause,** which the checker counts as a safety rule: seed 301391, and one of 30,000 joins. Older code shows it on variants of that seed.
+- **Sections 4 and 5** are not started, apart from the clock's step, 4a's studio without poses, and two cases each of 5c and 5d. The pages' finds without a script have no test.
 - **Section 6** is open: a harness error still skips an intermittent case, k60 to k64 are untouched, and CI lacks the lasting and audience searches.
-- **Seven tests pass only by their trace.** With about 20 more bytes in each gateway's start report, these failed: `AReducedUplinkLeavesNoDetour`,
-  `AnIsolatedRigRejoinsWithoutDisturbingTheOthers`, `OnlyLowerRanksYieldToASlowerDownlink/0`, and the stored schedules
-  `thin_relay_delays_its_heartbeats` (a false `no_frames`), 91003859, 91006214 and 93005886. Eight known failures passed instead. The report is as small
-  as before again, since the handshake already identifies the process. The defects that they showed are not traced; 0dbfba50 shows them.
+- **Tests that pass only by their trace.** Ten defects behind them are fixed. [Seven schedules and `RandomForest`](fragile-schedules.md) still flip with packet sizes, and so does
+  `StaleLineEstimateTest`. Fresh schedules did not improve: 9 of 3,000 failed before, and 8 after.
+- Rows of the known issues with "None" have no expected failure.
+
+## Section 3, and speed
+
+The 12 scripts of section 3 pass on 0e45a7ba, and so do their controls (one run each, 8 cores for each case).
+
+| Family | State | The new testers' finds |
+| --- | --- | --- |
+| 3a [admission](edge-admission.md) | Fixed. Open: a line that is slower than `uplink_mbps`, and up to 11% of native viewers' layer 0 | Four regressions: fixed |
+| 3b [other work](handshake-scheduling.md) | Fixed, with Review 3, 5, 8 and 9, and k26 for 1,000 browsers. k29 is untouched, and the access check still visits every session | None; the order between addresses was not tried |
+| 3c [retries](browser-retries.md) | Fixed, with the three one-way cuts. k30 is improved | Browsers on a stalled machine changed edges; its fix has only a unit test |
+| 3d [downlinks](downlink-headroom.md) | Traced and halved | One regression: open |
+| The core's ten fixes | See above | One regression: open |
+| Remaining leaks and lost data | `air off --camera`, older space files, forgotten publishers, and cut music files are fixed | Eleven, most of them regressions: fixed, without a further tester |
+
+| Target | Result | What stands in the way |
+| --- | --- | --- |
+| 1,000 browsers join one gateway: 2 s | Met on one busy core: 0.4 to 0.6 s at p95 | |
+| 10,000 on many machines: 99.5%, no late answer | In one run of three; 99.06 to 99.94% | [Stalled machines of spectators](where-the-time-goes.md#the-question-for-060) |
+| `full_downlinks`: 1.5 points, 30 drops | Missed: 3.6 and 38, from 7.6 and 71 (simulated) | [First key frames, and rate steps](downlink-headroom.md) |
+| `dancer_day`: 65 ms | Missed: 104 to 110 | [Detours](latency-tail.md) |
+| `gateway_crash`: under 500 ms | Met in three real runs. Missed in 2 of 12 simulated seeds, by up to 72 ms | [A straggler before a join](latency-tail.md) |
+| `ensemble_day` at 1 ms: 0.98, 100 drops | 0.986 or more, as before. 69 to 114 drops, so missed on two of four seeds (simulated) | [Parity on full uplinks](latency-tail.md) |
+| `studio_day`: 22 points | Missed. Two designs gained nothing | [Key frames](key-frame-trees.md) |
+
+The tables of where the time goes are for [the audience](where-the-time-goes.md#the-table-for-060), [`studio_day`](where-the-time-goes-studio-day.md) and [`dancer_day`](where-the-time-goes-studios.md).
+
+Three alternating pairs on `viewcast testbed`, on 32 otherwise idle cores, in the order of the runs. No run violated a promise. The host withheld much CPU time in the
+release's third run, and the emulator fell behind in its `gateway_crash` and `dancer_day`.
+
+| | 2e04b4ef | 3674ea04 |
+| --- | --- | --- |
+| `studio_day`, quality | 0.641, 0.642, 0.638 | 0.647, 0.646, 0.644 |
+| its added latency p50; p99, ms | 66 to 67; 194 to 198 | 67; 194 to 197 |
+| `full_downlinks`, quality | 0.830, 0.866, 0.859 | 0.874, 0.883, 0.869 |
+| its layer drops a minute | 73, 63, 74 | 47, 42, 48 |
+| `dancer_day`, added latency p99, ms | 106, 117, 117 | 104, 110, 105 |
+| its layer drops a minute | 47, 50, 45 | 30, 31, 31 |
+| `gateway_crash`, longest blank, ms | 354, 416, 730 | 484, 387, 392 |
 
 ## Sections 1 and 2
 
@@ -26,7 +66,7 @@ All 27 scripts of section 1 and all 54 of section 2 pass on d7c4a10a, and so do 
 | --- | --- | --- |
 | 1a [derived data](derived-data.md) | Fixed, except part of k3. One case runs every publisher through cuts and pauses | A take command that waited across `air on`: fixed |
 | 1b [guarding state](guarding-state.md) | Fixed. The fault search checks both kinds of overtaking | None; revocation was tried only by its script |
-| 1c [reloads](reload-confirmation.md) | Fixed, except k8. The gateway's test of each key omits five | One leak, and six finds of the operator's tester, two of them regressions: fixed |
+| 1c [reloads](reload-confirmation.md) | Fixed, except the rest of k8. The gateway's test of each key omits five | One leak, and six finds of the operator's tester, two of them regressions: fixed |
 | 1d removed machines | Fixed. `bundle` names the right credential, and the operator revokes it | Two leaks: fixed |
 | 1e `air off` | Fixed, with k1 as decided and k9 | Three: two fixed; a replaced certificate needs a reload first |
 | 1f watchers | Fixed | None; only read, and tried by its scripts |
@@ -37,8 +77,8 @@ All 27 scripts of section 1 and all 54 of section 2 pass on d7c4a10a, and so do 
 | 2e exports | Fixed | Two: fixed |
 | 2f `capture`, 2g sound and cues | Fixed, except Trial 3, which only warns | Four, of which three are regressions: fixed |
 
-The new search `--tracks` ran about 800 schedules on several commits, not the 10,000 that are required. One failed, and passes since 2b. Many new
-tests were not run on the old code.
+The search `--tracks` failed 9 of 7,500 schedules on a2331990, for three causes, which are fixed. After that it failed 1 of 5,700 on several commits, with the early gap
+above. 10,000 have not run on one commit. Many new tests were not run on the old code.
 
 `Browser.take` and `Firefox.take` had three causes, each with a fix: false gaps at the start, a moving button, and a
 [deadlock in Firefox](bugs/bug-firefox-deadlocks-on-output-latency.md). The 30 runs in a row beside a busy loop are not done. `Firefox.pages` timed out once
@@ -48,7 +88,7 @@ at a load of 70, which is not traced.
 
 | Tester | Finds | Fixed | Open, as expected failures |
 | --- | --- | --- | --- |
-| Core | 8 | 3, in reliable tracks | Three one-way cuts that blank spectators; an origin's standby that alone reaches the edges; late polls that leave a track `available` |
+| Core | 8 | 6: reliable tracks, and three one-way cuts | An origin's standby that alone reaches the edges; late polls that leave a track `available` |
 | Clients | 9 | 7: an edge's repairs, four of calibration, piece numbers, volume keys | A close view of 16 dancers; the C# receiver's frozen points |
 | Operator | 9 | 9: installers, restores and lists of tickets | |
 
@@ -59,10 +99,12 @@ The core's tester recorded 23 runs with 472 faults on a8fceac1, and found no vio
 
 - **E11.** A replaced page stops, and a ticket has a budget of overlap. The lock of 30 s after each replacement is gone, so that **Watch here** works.
 - **H3.** An edge's cache, like another site's gateway, resends on-air messages from before the last `air on`.
+- **C11** does not hold for a refused browser whose edge fails; see above.
+- **E14.** A saturated edge ends its newest viewers after 3 to 4.5 s, of any age. It admits up to 80% of its CPU time, a limit that was 85% until a script failed.
 - **R7** allows one more frame period to stop, and `take stop` (N2) gives up after 80 s, with exit code 1.
 - While only some of a rig's cameras are off the air, inside viewers too lack the dancers' positions from those.
 
-## Costs
+## Costs of sections 1 and 2
 
 The protocol is version 4, and refuses 0.5.0. The [changelog](../CHANGELOG.md) has the upgrade steps, and each bug's file its own costs. The largest: `--learn-room`
 takes 9.5 s instead of 1.5, a recorder stops up to 1.5 s later, and an edge caches up to 64 MiB of tracks.

@@ -59,6 +59,7 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [An empty part blocked the whole merge](bug-empty-part-blocks-merge.md)
 - [Bug: a gateway that takes over behind an empty policer never measures it](bug-empty-policer-is-never-measured.md)
 - [ended tracks use up a wildcard subscriber's limit](bug-ended-tracks-stay-subscribed.md)
+- [A flipped bit in the `.epochs` file yielded a false gap](bug-epoch-file-has-no-checksum.md)
 - [After an outage of over 65 s, a reliable subscription skipped a publisher's first messages without a gap](bug-expired-subscription-skips-first-messages.md)
 - [`export` hid gaps and the end of the take](bug-export-hides-gaps.md)
 - [`export` was silent about the gaps that a take only counts](bug-export-hides-unlisted-gaps.md)
@@ -87,6 +88,7 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [An index of over 64 MiB counted as damage](bug-large-index-is-ignored.md)
 - [Bug: a track stays on a detour whose frames every viewer drops as late](bug-late-detour-looks-timely.md)
 - [the OSC bridge loses cues that should wait their turn](bug-late-messages-bypass-track-rate.md)
+- [A reliable subscriber that polled late lost messages without a gap](bug-late-poll-drops-publishers.md)
 - [Messages that expire before the poll do not make a track lossy](bug-late-poll-loss-is-not-reported.md)
 - [`--learn-room` refused a FIFO whose writer ended within 8 s](bug-learn-room-refuses-short-fifo.md)
 - [a person during `--learn-room` erases the dancers](bug-learned-room-keeps-passer-by.md)
@@ -112,6 +114,7 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [a publisher that exits off the air leaves no `withheld` gap](bug-off-air-exit-leaves-no-withheld-gap.md)
 - [A take command that was given off the air acted in every studio after `air on`](bug-off-air-take-command-acts-after-air-on.md)
 - [A forgotten page takes the ticket back, and reconnecting shares one](bug-old-device-takes-ticket-back.md)
+- [An old `.epochs` file made a reliable subscriber get messages twice](bug-old-epoch-file-repeats-messages.md)
 - [a message that is resent after 60 s has a false capture time](bug-old-repair-has-false-capture-time.md)
 - [An older bundle restored a withdrawn ticket key or a gateway's earlier settings](bug-older-bundle-restores-access.md)
 - [an older bundle restores a token that `http.token_file` replaced](bug-older-bundle-restores-withdrawn-token.md)
@@ -154,11 +157,13 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [Replaying a take stopped the take that was being recorded](bug-replayed-cues-stop-live-take.md)
 - [Saving the shop's public key with other line ends ended every spectator's session](bug-resaved-ticket-key-ends-sessions.md)
 - [a restarted OSC bridge drops its timed cues, and a restarted player its position](bug-restart-drops-cues-and-music-position.md)
+- [A restart after 10 minutes off the air dropped a `withheld` gap](bug-restart-off-air-drops-withheld-gap.md)
 - [a restarted OSC bridge judged its stored cues by the machine's clock](bug-restarted-bridge-ignores-space-clock.md)
 - [A restarted gateway listed two publishers of a track in the wrong order](bug-restarted-gateway-swaps-epochs.md)
 - [a restarted publisher's cues overtake its predecessor's](bug-restarted-publisher-overtakes-predecessor.md)
 - [A restore does not recover the edges' credentials](bug-restore-forgets-edge-credentials.md)
 - [after a restore, `bundle` does not name a removed machine's credential](bug-restore-hides-removed-machine.md)
+- [A restored epoch made a gateway declare a running publisher's messages lost](bug-restored-epoch-causes-false-loss.md)
 - [A new bundle from a restored disk image or an older space file restored wider access](bug-restored-space-file-restores-access.md)
 - [A publisher that returns after a temporary replacement gets no repairs](bug-returned-publisher-is-never-repaired.md)
 - [a browser's revocation check fails open](bug-revocation-check-fails-open.md)

@@ -24,4 +24,4 @@ def check_download():
     )
 
 
-run_case(check_download, expected_failure="deterministic")
+run_case(check_download)

@@ -27,4 +27,4 @@ def check_closure():
     return (True, "close_notify", (f"{len(response)} bytes without an error"))
 
 
-run_case(check_closure, expected_failure="deterministic")
+run_case(check_closure)
