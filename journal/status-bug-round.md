@@ -35,6 +35,9 @@ The 12 scripts of section 3 pass on 0e45a7ba, and so do their controls (one run 
 
 | Target | Result | What stands in the way |
 | --- | --- | --- |
+| 15,000 on 4 cores: 90% steady, told within 2 s, `/healthz` in 100 ms | Met, if the capacity is the manual's 1,875 a core. It was not measured anew | |
+| 6,000 on two edges, one loses power: no gap over 500 ms, others within 1 s | The others: met. The survivor's own: met at p99, but the worst had 7 to 8 s | Not traced. The survivor may end a few of its own |
+| 7,000 join 8 cores within 1 s: p95 of 1 s | Met, and all 10,000 are served | |
 | 1,000 browsers join one gateway: 2 s | Met on one busy core: 0.4 to 0.6 s at p95 | |
 | 10,000 on many machines: 99.5%, no late answer | In one run of three; 99.06 to 99.94% | [Stalled machines of spectators](where-the-time-goes.md#the-question-for-060) |
 | `full_downlinks`: 1.5 points, 30 drops | Missed: 3.6 and 38, from 7.6 and 71 (simulated) | [First key frames, and rate steps](downlink-headroom.md) |
@@ -44,6 +47,24 @@ The 12 scripts of section 3 pass on 0e45a7ba, and so do their controls (one run 
 | `studio_day`: 22 points | Missed. Two designs gained nothing | [Key frames](key-frame-trees.md) |
 
 The tables of where the time goes are for [the audience](where-the-time-goes.md#the-table-for-060), [`studio_day`](where-the-time-goes-studio-day.md) and [`dancer_day`](where-the-time-goes-studios.md).
+
+Three alternating pairs of `bench/audience/run_audience.py` on 32 idle cores, in the order of the runs. No run violated a promise. The commands are in
+[the manual](../docs/public-show.md#overload).
+
+| | 2e04b4ef | 0e45a7ba |
+| --- | --- | --- |
+| 15,000 on 4 cores: with 95% of the frames | 3,595, 4,071, 2,623 | 7,773, 8,090, 7,449 |
+| longest wait for a picture or a reason | Not recorded; joins took up to 21 s | 394, 689, 410 ms |
+| slowest `/healthz` | Over 5 s in each | 46, 46, 66 ms |
+| share of the frames with both layers | 5 to 6% | 0.2 to 0.3% |
+| 6,000 and a power loss: without a gap over 500 ms | 4,027, 1,239, 1,603 | 4,666, 4,990, 4,613 |
+| with 95% of the frames | 4,942, 2,359, 3,332 | 4,765, 5,088, 4,951 |
+| the displaced, served or refused: the last, ms | Not recorded | 667, 652, 707 |
+| the survivor's own, longest gap: p99; max, ms | Not recorded | 445; 7,290, 375; 8,022, 400; 8,007 |
+| connections | 21,858, 27,241, 26,874 | 21,555, 21,275, 21,693 |
+| 7,000 of 10,000 join in 1 s: first instant p95, ms | 2,268, 2,221, 2,240 | 955, 881, 926 |
+| with 95% of the frames | 9,919, 9,972, 10,000 | 10,000 in each |
+| Gbit per CPU-second | 4.7, 4.5, 4.5 | 4.4, 4.6, 4.7 |
 
 Three alternating pairs on `viewcast testbed`, on 32 otherwise idle cores, in the order of the runs. No run violated a promise. The host withheld much CPU time in the
 release's third run, and the emulator fell behind in its `gateway_crash` and `dancer_day`.
