@@ -31,7 +31,7 @@ The 12 scripts of section 3 pass on 0e45a7ba, and so do their controls (one run 
 | 3c [retries](browser-retries.md) | Fixed, with the three one-way cuts. k30 is improved | Browsers on a stalled machine changed edges; its fix has only a unit test |
 | 3d [downlinks](downlink-headroom.md) | Traced and halved | One regression: open |
 | The core's ten fixes | See above | One regression: open |
-| Remaining leaks and lost data | `air off --camera`, older space files, forgotten publishers, and cut music files are fixed | Eleven, most of them regressions: fixed, without a further tester |
+| Remaining leaks and lost data | `air off --camera`, older space files, forgotten publishers, and cut music files are fixed | Ten, most of them regressions: fixed, without a further tester |
 
 | Target | Result | What stands in the way |
 | --- | --- | --- |
