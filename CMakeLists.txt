@@ -36,6 +36,9 @@ if(VIEWCAST_BUILD_TESTS)
   find_package(GTest REQUIRED)
   include(GoogleTest)
 endif()
+if(VIEWCAST_SANITIZERS)
+  viewcast_add_precompiled_headers()
+endif()
 
 file(GLOB subdirectory_lists CONFIGURE_DEPENDS src/*/*/CMakeLists.txt tests/*/CMakeLists.txt tests/*/*/CMakeLists.txt
      */CMakeLists.txt)

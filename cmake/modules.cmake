@@ -13,6 +13,29 @@ function(viewcast_check_includes target)
   add_dependencies(${target} ${target}_includes)
 endfunction()
 
+# Sanitizer builds precompile the most used headers, which saves about a second for each source. Other builds do not,
+# so they still fail on a missing #include.
+function(viewcast_add_precompiled_headers)
+  set(headers algorithm array chrono cmath deque filesystem functional map memory optional random ranges set span string
+              thread unordered_map variant vector flatbuffers/flatbuffers.h fmt/format.h)
+  list(TRANSFORM headers REPLACE ".+" "<\\0>")
+  file(CONFIGURE OUTPUT empty.cpp CONTENT "")
+  add_library(module_headers OBJECT ${PROJECT_BINARY_DIR}/empty.cpp)
+  target_precompile_headers(module_headers PRIVATE ${headers})
+  target_link_libraries(module_headers PRIVATE fmt::fmt)
+  if(VIEWCAST_BUILD_TESTS)
+    add_executable(test_headers ${PROJECT_BINARY_DIR}/empty.cpp)
+    target_precompile_headers(test_headers PRIVATE ${headers} <gmock/gmock.h>)
+    target_link_libraries(test_headers PRIVATE fmt::fmt GTest::gmock_main)
+  endif()
+endfunction()
+
+function(viewcast_reuse_precompiled_headers target header_target)
+  if(VIEWCAST_SANITIZERS)
+    target_precompile_headers(${target} REUSE_FROM ${header_target})
+  endif()
+endfunction()
+
 # viewcast_add_module(NAME [DEPENDS target...] [TEST_DEPENDS target...] [WINDOWS_SOURCES file...])
 #
 # Builds every source under the current directory, src/GROUP/NAME, into the static library viewcast_NAME, and every
@@ -30,6 +53,7 @@ function(viewcast_add_module name)
   add_library(viewcast_${name} STATIC ${sources})
   target_include_directories(viewcast_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(viewcast_${name} PUBLIC ${module_DEPENDS})
+  viewcast_reuse_precompiled_headers(viewcast_${name} module_headers)
   viewcast_check_includes(viewcast_${name} ${module_DEPENDS})
   file(RELATIVE_PATH directory ${PROJECT_SOURCE_DIR}/src ${CMAKE_CURRENT_SOURCE_DIR})
   viewcast_add_tests(${directory} viewcast_${name} ${module_TEST_DEPENDS})
@@ -58,6 +82,7 @@ function(viewcast_add_tests directory)
     # The tests spend their time in the optimized libraries, and compile much faster with little optimization.
     target_compile_options(${name}_tests PRIVATE -Og)
     target_link_libraries(${name}_tests PRIVATE ${ARGN} viewcast_files GTest::gmock_main)
+    viewcast_reuse_precompiled_headers(${name}_tests test_headers)
     gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
                          PROPERTIES LABELS ${name} TIMEOUT 900)
   endif()
