@@ -132,7 +132,7 @@ class EdgeReloadTest(unittest.TestCase):
 
     def test_the_http_keys_are_in_force_at_the_confirmation(self):
         self.write_private_file("second-token", "second-token-0123456789")
-        self.assertEqual(self.send_request("/healthz", Host="edge.test").status, 403)
+        self.assertEqual(self.send_request("/", Host="edge.test").status, 403)
         self.assertEqual(self.send_request("/healthz", Origin="https://shop.test").status, 403)
         self.reload_edge(
             {

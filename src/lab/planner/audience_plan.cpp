@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "core/base/error.h"
+#include "core/base/space_limits.h"
 
 namespace viewcast::planner {
 namespace {
@@ -30,10 +31,18 @@ AudiencePlan plan_audience(const AudienceRequest& request) {
     throw InputError(fmt::format("an edge with {} cores and {:g} Mbps cannot serve one spectator of {:g} Mbps",
                                  request.edge_core_count, request.edge_uplink_mbps, request.spectator_mbps));
   }
+  const size_t edge_count = ((request.spectator_count + spectators_per_edge - 1) / spectators_per_edge) + 1;
+  const bool is_limited_by_cpu = cpu_limit < uplink_limit;
+  if (edge_count > kMaxSpaceEdgeCount) {
+    throw InputError(fmt::format(
+        "a space has at most {} edges, which serve {} spectators and keep one spare; for {}, give each edge {}",
+        kMaxSpaceEdgeCount, (kMaxSpaceEdgeCount - 1) * spectators_per_edge, request.spectator_count,
+        is_limited_by_cpu ? "more cores" : "a faster uplink"));
+  }
   const double egress_gbps = static_cast<double>(request.spectator_count) * wire_mbps / 1e3;
   return {.spectators_per_edge = spectators_per_edge,
-          .is_limited_by_cpu = cpu_limit < uplink_limit,
-          .edge_count = ((request.spectator_count + spectators_per_edge - 1) / spectators_per_edge) + 1,
+          .is_limited_by_cpu = is_limited_by_cpu,
+          .edge_count = edge_count,
           .egress_gbps = egress_gbps,
           .egress_tb_per_hour = egress_gbps * 3600 / 8 / 1e3};
 }

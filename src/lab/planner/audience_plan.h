@@ -22,7 +22,7 @@ struct AudiencePlan {
   double egress_tb_per_hour = 0;
 };
 
-// Throws InputError if one edge cannot serve even one spectator.
+// Throws InputError if one edge cannot serve even one spectator, or if the plan exceeds kMaxSpaceEdgeCount.
 AudiencePlan plan_audience(const AudienceRequest& request);
 std::string format_audience_text(const AudienceRequest& request, const AudiencePlan& plan);
 std::string format_audience_json(const AudiencePlan& plan);

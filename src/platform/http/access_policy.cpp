@@ -43,13 +43,14 @@ std::optional<HttpResponse> AccessPolicy::check_request(TimePoint now, const Htt
 
 std::optional<HttpResponse> AccessPolicy::check_authorization(const HttpRequest& request, bool is_public_path) const {
   const std::optional<Origin> own_origin = parse_authority(request.host, config_.is_secure);
-  if (!own_origin || !config_.host_names.contains(own_origin->host_name)) {
+  const bool is_known_host = own_origin && config_.host_names.contains(own_origin->host_name);
+  if (!is_known_host && request.path != kHealthPath) {
     return make_text_response(403, fmt::format("Host \"{}\" is not in http.allowed_hosts", request.host));
   }
   if (!request.origin.empty()) {
     const std::optional<Origin> origin = parse_origin(request.origin);
     // A proxy that terminates TLS gives the same host the scheme https.
-    const bool is_own_origin = origin == own_origin || origin == parse_authority(request.host, true);
+    const bool is_own_origin = is_known_host && (origin == own_origin || origin == parse_authority(request.host, true));
     if (!origin || (!is_own_origin && std::ranges::find(config_.origins, *origin) == config_.origins.end())) {
       return make_text_response(403, fmt::format("Origin \"{}\" is not in http.allowed_origins", request.origin));
     }

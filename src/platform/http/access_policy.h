@@ -2,6 +2,7 @@
 //
 // The Host check defeats DNS rebinding; it ignores the port, so that port forwarding works. The Origin check keeps
 // other web pages out, which matters most for WebSockets, where browsers enforce no same-origin rule.
+// The health path takes any Host, since a load balancer sends its target's address, a name of its own, or none.
 #pragma once
 
 #include <filesystem>
@@ -15,6 +16,8 @@
 #include "platform/http/url.h"
 
 namespace viewcast {
+
+inline constexpr std::string_view kHealthPath = "/healthz";
 
 class TokenBucket {
  public:

@@ -19,7 +19,6 @@ namespace beast = boost::beast;
 namespace http = beast::http;
 using asio::ip::tcp;
 
-constexpr std::string_view kHealthPath = "/healthz";
 constexpr Duration kDeferredPollInterval = 2ms;
 // kHttpTimeout applies to each such part of a response, so a download needs only about 26 kbit/s.
 constexpr size_t kResponsePartSize = 32 << 10;

@@ -1,6 +1,7 @@
 #include "platform/security/guest_token.h"
 
 #include "core/base/error.h"
+#include "platform/security/base64url.h"
 #include "platform/security/certificate.h"
 
 namespace viewcast {
@@ -34,11 +35,9 @@ std::string format_guest_token(const Credential& viewer_credential) {
 
 std::optional<Credential> parse_guest_token(std::string_view token, const Credential& member_credential) {
   if (!is_guest_token(token) || token.size() > kMaxTokenLength) return std::nullopt;
-  ByteVector text(token.begin() + kPrefix.size(), token.end());
-  std::ranges::replace(text, '-', '+');
-  std::ranges::replace(text, '_', '/');
-  ByteVector bytes(text.size());
-  const long size = EVP_DecodeBlock(bytes.data(), text.data(), static_cast<int>(text.size()));
+  const std::string decoded_text = decode_base64url(token.substr(kPrefix.size())).value_or("");
+  const ByteVector bytes(decoded_text.begin(), decoded_text.end());
+  const long size = std::ssize(bytes);
   if (size <= long{kKeySize}) return std::nullopt;
   const auto key = adopt_object(EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, bytes.data(), kKeySize));
   const uint8_t* certificate_bytes = bytes.data() + kKeySize;

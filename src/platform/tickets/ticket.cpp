@@ -11,6 +11,7 @@
 #include "core/base/identifiers.h"
 #include "platform/files/json_field.h"
 #include "platform/files/read_file.h"
+#include "platform/security/base64url.h"
 #include "platform/security/openssl_objects.h"
 #include "platform/security/private_file.h"
 
@@ -64,18 +65,12 @@ std::string format_public_key(EVP_PKEY& key) {
 // An ES256 signature is two numbers of 32 bytes in base64url (RFC 7518, section 3.4), and OpenSSL expects them in DER.
 // Returns no bytes if `text` is malformed.
 std::vector<uint8_t> convert_signature(std::string_view text) {
-  constexpr size_t kTextSize = 86;
   constexpr int kNumberSize = 32;
-  if (text.size() != kTextSize) return {};
-  std::vector<uint8_t> base64(text.begin(), text.end());
-  std::ranges::replace(base64, '-', '+');
-  std::ranges::replace(base64, '_', '/');
-  base64.resize(kTextSize + 2, '=');
-  std::array<uint8_t, (2 * kNumberSize) + 2> bytes{};
-  if (EVP_DecodeBlock(bytes.data(), base64.data(), static_cast<int>(base64.size())) != std::ssize(bytes)) return {};
+  const std::string bytes = decode_base64url(text).value_or("");
+  if (std::ssize(bytes) != 2 * kNumberSize) return {};
   const std::unique_ptr<ECDSA_SIG, decltype(&ECDSA_SIG_free)> signature(ECDSA_SIG_new(), ECDSA_SIG_free);
-  check_openssl(signature && ECDSA_SIG_set0(signature.get(), BN_bin2bn(bytes.data(), kNumberSize, nullptr),
-                                            BN_bin2bn(bytes.data() + kNumberSize, kNumberSize, nullptr)) == 1);
+  check_openssl(signature && ECDSA_SIG_set0(signature.get(), BN_bin2bn(get_key_bytes(bytes), kNumberSize, nullptr),
+                                            BN_bin2bn(get_key_bytes(bytes) + kNumberSize, kNumberSize, nullptr)) == 1);
   std::vector<uint8_t> der(static_cast<size_t>(i2d_ECDSA_SIG(signature.get(), nullptr)));
   uint8_t* output = der.data();
   i2d_ECDSA_SIG(signature.get(), &output);
@@ -182,13 +177,14 @@ TicketVerifier::TicketVerifier(const std::string& public_key) : key_(parse_key(p
 std::optional<Ticket> TicketVerifier::verify_ticket(const std::string& token) const {
   if (token.size() > kMaxTicketSize) throw InputError(fmt::format("the ticket exceeds {} bytes", kMaxTicketSize));
   // libjwt would parse the key for each token, which takes six times as long as the check. It would also use the
-  // algorithm that the token names. So it gets no key, and only decodes a token whose signature is already verified.
+  // algorithm that the token names, and refuse a "typ" other than JWT and any integer of over 64 bits.
   if (!has_es256_signature(token, *key_)) return std::nullopt;
-  jwt_t* decoded_jwt = nullptr;
-  if (jwt_decode(&decoded_jwt, token.c_str(), nullptr, 0) != 0)
-    throw InputError("the ticket is signed, but is no JSON Web Token");
-  const JwtPointer jwt(decoded_jwt, jwt_free);
-  return read_claims(adopt_text(jwt_get_grants_json(jwt.get(), nullptr)));
+  const std::string_view signed_text(token.data(), token.rfind('.'));
+  const size_t header_size = signed_text.find('.');
+  const std::optional<std::string> claims =
+      header_size == std::string_view::npos ? std::nullopt : decode_base64url(signed_text.substr(header_size + 1));
+  if (!claims) throw InputError("the ticket is signed, but is no JSON Web Token");
+  return read_claims(*claims);
 }
 
 }  // namespace viewcast

@@ -156,15 +156,20 @@ std::vector<Finding> check_listen_address(const GatewayFile& file, SecurityProvi
     const UdpHost host({.listen_address = file.listen_address});
     return {{Severity::kOk, "listen address", address_text + " is free"}};
   } catch (const InputError& error) {
-    const auto is_own_gateway = [&security](const SocketAddress& address) {
-      const ProbeRunner runner({}, {&address, 1}, security);
-      const std::optional<PeerCredential>& listener = runner.get_probe().get_report(address).credential;
-      return listener && listener->identity == security.get_identity();
-    };
+    std::vector addresses{file.listen_address};
     // Linux delivers a datagram for the wildcard address to loopback, which may have no IPv6 address.
-    const SocketAddress ipv4_loopback = SocketAddress::from_ipv4(0x7F000001, file.listen_address.port);
-    if ((is_wildcard_address(file.listen_address) && is_own_gateway(ipv4_loopback)) ||
-        is_own_gateway(file.listen_address)) {
+    if (is_wildcard_address(file.listen_address))
+      addresses.insert(addresses.begin(), SocketAddress::from_ipv4(0x7F000001, file.listen_address.port));
+    for (const SocketAddress& address : addresses) {
+      const ProbeRunner runner({}, {&address, 1}, security);
+      const PathReport& report = runner.get_probe().get_report(address);
+      if (report.other_protocol) {
+        return {{Severity::kError, "listen address",
+                 fmt::format("another release, with protocol version {}, is running on {}",
+                             report.other_protocol->max_version, address_text),
+                 "restart the gateway, so that it runs the installed release"}};
+      }
+      if (!report.credential || report.credential->identity != security.get_identity()) continue;
       std::vector<Finding> findings = check_running_gateway(file);
       findings.insert(findings.begin(),
                       {Severity::kOk, "listen address", "this gateway is running on " + address_text});

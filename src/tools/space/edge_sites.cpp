@@ -7,13 +7,13 @@
 
 #include "platform/http/url.h"
 #include "tools/space/machine_tables.h"
+#include "core/base/space_limits.h"
 #include "tools/space/space_file.h"
 
 namespace viewcast {
 namespace {
 
-// Every edge's http.site_urls lists all edges.
-constexpr size_t kMaxEdgeCount = kMaxListLength;
+static_assert(kMaxSpaceEdgeCount <= kMaxListLength, "every edge's http.site_urls lists all edges");
 // The default. An edge keeps a session with each gateway of each origin site.
 constexpr size_t kMaxOriginSiteCount = 8;
 
@@ -67,14 +67,14 @@ AudienceDescription read_audience_tables(const TomlField& document, const SpaceF
   std::set<SiteId> site_ids;
   for (const SiteDescription& site : space.sites) site_ids.insert(make_site_id(site.file.gateway.layout.site_name));
   size_t edge_count = 0;
-  for (const TomlField& site_table : document.get_field("edge_sites").read_array(1, kMaxEdgeCount)) {
+  for (const TomlField& site_table : document.get_field("edge_sites").read_array(1, kMaxSpaceEdgeCount)) {
     const EdgeSiteDescription& site = audience.edge_sites.emplace_back(read_edge_site(site_table));
     if (!site_ids.insert(make_site_id(site.name)).second) {
       site_table.get_field("name").reject_value("a site or an earlier edge site has the same name or id");
     }
     edge_count += site.addresses.size();
-    if (edge_count > kMaxEdgeCount)
-      site_table.get_field("edges").reject_value(fmt::format("a space has at most {} edges", kMaxEdgeCount));
+    if (edge_count > kMaxSpaceEdgeCount)
+      site_table.get_field("edges").reject_value(fmt::format("a space has at most {} edges", kMaxSpaceEdgeCount));
   }
   return audience;
 }

@@ -28,5 +28,10 @@ TEST(AudiencePlan, RefusesAnUplinkBelowOneSpectator) {
   EXPECT_THROW(plan_audience({10, 12, 8, 10}), InputError);
 }
 
+TEST(AudiencePlanTest, RefusesMoreEdgesThanASpaceCanHave) {
+  EXPECT_EQ(plan_audience({.spectator_count = 189'000}).edge_count, 64);
+  EXPECT_THROW(plan_audience({.spectator_count = 189'001}), InputError);
+}
+
 }  // namespace
 }  // namespace viewcast::planner

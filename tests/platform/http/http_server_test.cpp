@@ -253,6 +253,15 @@ TEST_F(HttpServerTest, AcceptsOnlyKnownHostsAndOrigins) {
   }
 }
 
+TEST_F(HttpServerTest, TheHealthPathTakesAnyHostButNoForeignOrigin) {
+  const HttpServer server({.listen_address = kLoopback}, application_);
+  for (const char* host : {"10.0.0.5:443", "[fd00::5]", "edge_pool"}) {
+    EXPECT_EQ(fetch_http_response(server.get_origin(), {"/healthz", host}).status_code, 200) << host;
+    EXPECT_EQ(fetch_http_response(server.get_origin(), {"/", host}).status_code, 403) << host;
+  }
+  EXPECT_EQ(fetch_http_response(server.get_origin(), {"/healthz", "other.test", "http://other.test"}).status_code, 403);
+}
+
 TEST_F(HttpServerTest, RefusesASecondHostOrOriginHeader) {
   const HttpServer server({.listen_address = kLoopback}, application_);
   const std::string request = "GET / HTTP/1.1\r\nHost: localhost\r\nOrigin: http://localhost\r\n";

@@ -31,8 +31,8 @@ using testing::HasSubstr;
 // Answers handshakes on its own thread, and drops datagrams that exceed `mtu`.
 class RunningGateway final : public Endpoint, public SessionListener {
  public:
-  explicit RunningGateway(const Credential& credential, size_t mtu = 1500)
-      : security_(create_tls_security_provider(credential)), mtu_(mtu) {}
+  explicit RunningGateway(const Credential& credential, size_t mtu = 1500, ProtocolSupport protocol = {})
+      : security_(create_tls_security_provider(credential)), mtu_(mtu), protocol_(protocol) {}
   ~RunningGateway() override {
     host_.request_stop();
     thread_.join();
@@ -64,8 +64,9 @@ class RunningGateway final : public Endpoint, public SessionListener {
  private:
   std::unique_ptr<SecurityProvider> security_;
   size_t mtu_;
+  ProtocolSupport protocol_;
   UdpHost host_{{.listen_address = SocketAddress::from_ipv4(0x7F000001, 0)}};
-  SessionTable table_{{.seed = generate_seed()}, *security_, host_, *this};
+  SessionTable table_{{.seed = generate_seed(), .protocol = protocol_}, *security_, host_, *this};
   std::thread thread_{[this] { host_.run_endpoint(*this); }};
 };
 
@@ -143,6 +144,12 @@ TEST_F(DoctorTest, HealthySetupHasNoErrorAndRunningGatewaysSeeNoSession) {
   EXPECT_THAT(findings, has_finding(Severity::kOk, "listen address", "is running"));
   EXPECT_THAT(findings, has_finding(Severity::kOk, "path", "MTU at least 1500"));
   EXPECT_EQ(peer.session_count + own_gateway_->session_count, 0);
+}
+
+TEST_F(DoctorTest, NamesAnotherReleaseOnTheListenAddress) {
+  const ProtocolSupport protocol{.min_version = 3, .max_version = 3};
+  file_.listen_address = own_gateway_.emplace(load_credential(own_identity_), 1500, protocol).get_address();
+  EXPECT_THAT(run_doctor(), has_finding(Severity::kError, "listen address", "another release"));
 }
 
 TEST_F(DoctorTest, EachKindOfBrokenPathIsToldApart) {

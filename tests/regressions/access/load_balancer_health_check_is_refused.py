@@ -25,4 +25,4 @@ def check_health():
     return (not (any(status != 200 for status in statuses)), "200", (f"statuses of a serving edge: {statuses}"))
 
 
-run_case(check_health, expected_failure="deterministic")
+run_case(check_health)

@@ -18,4 +18,4 @@ def check_tickets():
     return (not refusals, "every ticket to be admitted", (f"{len(refusals)} valid tickets are refused {refusals[:1]}"))
 
 
-run_case(check_tickets, expected_failure="deterministic")
+run_case(check_tickets)

@@ -20,4 +20,4 @@ def check_plan():
     return edge_count <= MAX_EDGE_COUNT, expected, f"{edge_count} edges"
 
 
-run_case(check_plan, expected_failure="deterministic")
+run_case(check_plan)
