@@ -14,7 +14,7 @@ MARKERS = (None, "deterministic", "intermittent")
 OUTCOMES_BY_STATEMENT = {
     "return True, 1, 1": (PASSED, FAILED, SKIPPED),
     "return False, 1, 2": (FAILED, EXPECTED_FAILURE, EXPECTED_FAILURE),
-    "case.require_condition(False, 'no frames')": (FAILED, FAILED, SKIPPED),
+    "case.require_condition(False, 'no frames')": (FAILED, FAILED, FAILED),
     "case.require_programs('missing-program')": (SKIPPED, SKIPPED, SKIPPED),
     "case.missing_function()": (FAILED, FAILED, FAILED),
     "raise SystemExit(0)": (FAILED, FAILED, FAILED),

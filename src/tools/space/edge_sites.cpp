@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <set>
 
+#include "core/base/space_limits.h"
 #include "platform/http/url.h"
 #include "tools/space/machine_tables.h"
-#include "core/base/space_limits.h"
 #include "tools/space/space_file.h"
 
 namespace viewcast {

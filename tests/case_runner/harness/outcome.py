@@ -23,5 +23,5 @@ def select_outcome(is_correct, expected_failure):
         (None, "deterministic"): (Outcome.FAILED, "harness error: "),
         (True, "intermittent"): (Outcome.SKIPPED, "the bug did not show: "),
         (False, "intermittent"): (Outcome.EXPECTED_FAILURE, ""),
-        (None, "intermittent"): (Outcome.SKIPPED, "harness error: "),
+        (None, "intermittent"): (Outcome.FAILED, "harness error: "),
     }[is_correct, expected_failure]
