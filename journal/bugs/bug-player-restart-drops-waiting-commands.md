@@ -1,0 +1,9 @@
+# A restarted player drops all its waiting commands
+
+- **Found by:** An independent tester (a model).
+- **Symptom:** After the loaded piece was renamed and the player restarted, two commands that waited for another piece
+  were gone. Only the log had a warning.
+- **Cause:** `MusicPlayer::restore_snapshot` throws for the piece before it restores the requests. `list_pieces` does
+  not normalize paths.
+- **Fix:** Open.
+- **Test:** `KnownIssue.player_restart_drops_waiting_commands`.

@@ -1,0 +1,8 @@
+# Replayed cues leave early
+
+- **Found by:** An independent tester (a model).
+- **Symptom:** Two cues that had left the bridge 2 s apart left it together in the replay.
+- **Cause:** `TrackReplayer` does not shift the time tags of OSC bundles. They are past, so each cue leaves when it was
+  sent.
+- **Fix:** Open.
+- **Test:** `KnownIssue.replay_sends_timed_cues_early`.

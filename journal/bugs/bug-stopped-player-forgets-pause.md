@@ -1,0 +1,7 @@
+# A restarted player plays, although it had confirmed `pause`
+
+- **Found by:** An independent tester (a model).
+- **Symptom:** SIGTERM followed `play` and `pause` at once. The restarted player played.
+- **Cause:** `MusicServer` handles no signal, so a stop equals a crash, and the last state is not stored.
+- **Fix:** Open.
+- **Test:** `KnownIssue.stopped_player_forgets_pause`.

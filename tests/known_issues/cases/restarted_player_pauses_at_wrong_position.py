@@ -1,0 +1,39 @@
+"""A restarted player continues where the music would be (docs/music.md).
+
+It is down at the times of `load`, `play` and, 0.5 s later, `pause`. In the control, `load` has no time.
+"""
+
+import time
+from pathlib import Path
+
+from harness import osc_studio as osc
+from harness import single_studio as studio
+from harness.case import IS_CONTROL, run_case, run_viewcast, wait_for_precondition
+
+
+def read_state():
+    return run_viewcast("music", "status").stdout.splitlines()[0]
+
+
+def check_position():
+    for name in ("act1", "act2"):
+        osc.write_piece(f"pieces/{name}.wav", 60)
+    studio.write_bundles("camera_count = 0", deadline_ms=300)
+    studio.start_gateway()
+    player = studio.start_player("pieces")
+    load_time_s = time.time() + 3
+    run_viewcast("music", "load", "act2", *([] if IS_CONTROL else [f"--at={load_time_s}"]))
+    run_viewcast("music", "play", f"--at={load_time_s + 0.5}")
+    run_viewcast("music", "pause", f"--at={load_time_s + 1}")
+    time.sleep(1)
+    player.kill()
+    player.wait()
+    time.sleep(max(0, load_time_s + 2 - time.time()))
+    Path("player.log").unlink()
+    studio.start_player("pieces")
+    wait_for_precondition(lambda: read_state().startswith("act2.wav"), "the piece")
+    state = read_state()
+    return "paused at 0:00.5" in state, "paused at 0:00.5", state
+
+
+run_case(check_position, expected_failure="intermittent")

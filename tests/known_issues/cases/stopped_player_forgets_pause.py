@@ -1,0 +1,31 @@
+"""Only a crash of the player loses a confirmed command (docs/music.md).
+
+SIGTERM follows `play` and `pause` at once, and the player restarts. The control waits 1 s before SIGTERM.
+"""
+
+import time
+from pathlib import Path
+
+from harness import osc_studio as osc
+from harness import single_studio as studio
+from harness.case import IS_CONTROL, run_case, run_viewcast
+
+
+def check_state():
+    osc.write_piece("duet.wav", 60)
+    studio.write_bundles("camera_count = 0")
+    studio.start_gateway()
+    player = studio.start_player("duet.wav")
+    time.sleep(0.5)
+    run_viewcast("music", "play")
+    run_viewcast("music", "pause")
+    time.sleep(IS_CONTROL)
+    player.terminate()
+    player.wait()
+    Path("player.log").unlink()
+    studio.start_player("duet.wav")
+    state = run_viewcast("music", "status").stdout.splitlines()[0]
+    return "paused" in state, "paused music", state
+
+
+run_case(check_state, expected_failure="intermittent")
