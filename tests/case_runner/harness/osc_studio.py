@@ -75,6 +75,17 @@ def start_recorder():
     wait_for_precondition(lambda: "idle" in run_take_command("status").stdout, "the recorder")
 
 
+def read_player_state():
+    return run_viewcast("music", "status").stdout.splitlines()[0]
+
+
+def restart_player(previous_player, path):
+    """Waits for the exit of previous_player, which has been signalled."""
+    previous_player.wait()
+    Path("player.log").unlink()
+    studio.start_player(path)
+
+
 def write_piece(path, duration_s, samples_per_second=SAMPLES_PER_SECOND):
     """The piece is a tone for OPENING_DURATION_S, and then silence."""
     indexes = range(OPENING_DURATION_S * samples_per_second)

@@ -5,7 +5,7 @@ One bundle loads a piece that does not exist, and plays. The control omits `play
 
 from harness import osc_studio as osc
 from harness import single_studio as studio
-from harness.case import IS_CONTROL, run_case, run_viewcast, wait_for_precondition, wait_until
+from harness.case import IS_CONTROL, run_case, wait_for_precondition, wait_until
 
 
 def check_report():
@@ -20,7 +20,7 @@ def check_report():
     osc.send_packet(osc.encode_bundle(commands[:1] if IS_CONTROL else commands))
     studio.wait_for_log("player", "error: no piece has the name")
     errors = wait_until(lambda: receiver.list_packets("/viewcast/error"), 2)
-    state = run_viewcast("music", "status").stdout.splitlines()[0]
+    state = osc.read_player_state()
     return errors, "an error for the refused load", f"{len(errors)} errors; {state}"
 
 

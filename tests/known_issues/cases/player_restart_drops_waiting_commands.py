@@ -25,10 +25,8 @@ def check_commands():
     if not IS_CONTROL:
         Path("pieces/act1.wav").rename("pieces/act1-old.wav")
     player.kill()
-    player.wait()
-    Path("player.log").unlink()
-    studio.start_player("pieces")
-    state = run_viewcast("music", "status").stdout.splitlines()[0]
+    osc.restart_player(player, "pieces")
+    state = osc.read_player_state()
     return "scheduled commands: 2" in state, "2 scheduled commands", state
 
 

@@ -4,15 +4,10 @@ It is down at the times of `load`, `play` and, 0.5 s later, `pause`. In the cont
 """
 
 import time
-from pathlib import Path
 
 from harness import osc_studio as osc
 from harness import single_studio as studio
 from harness.case import IS_CONTROL, run_case, run_viewcast, wait_for_precondition
-
-
-def read_state():
-    return run_viewcast("music", "status").stdout.splitlines()[0]
 
 
 def check_position():
@@ -27,12 +22,10 @@ def check_position():
     run_viewcast("music", "pause", f"--at={load_time_s + 1}")
     time.sleep(1)
     player.kill()
-    player.wait()
     time.sleep(max(0, load_time_s + 2 - time.time()))
-    Path("player.log").unlink()
-    studio.start_player("pieces")
-    wait_for_precondition(lambda: read_state().startswith("act2.wav"), "the piece")
-    state = read_state()
+    osc.restart_player(player, "pieces")
+    wait_for_precondition(lambda: osc.read_player_state().startswith("act2.wav"), "the piece")
+    state = osc.read_player_state()
     return "paused at 0:00.5" in state, "paused at 0:00.5", state
 
 

@@ -4,7 +4,6 @@ SIGTERM follows `play` and `pause` at once, and the player restarts. The control
 """
 
 import time
-from pathlib import Path
 
 from harness import osc_studio as osc
 from harness import single_studio as studio
@@ -21,10 +20,8 @@ def check_state():
     run_viewcast("music", "pause")
     time.sleep(IS_CONTROL)
     player.terminate()
-    player.wait()
-    Path("player.log").unlink()
-    studio.start_player("duet.wav")
-    state = run_viewcast("music", "status").stdout.splitlines()[0]
+    osc.restart_player(player, "duet.wav")
+    state = osc.read_player_state()
     return "paused" in state, "paused music", state
 
 

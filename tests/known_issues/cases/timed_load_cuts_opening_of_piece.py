@@ -30,7 +30,7 @@ def check_piece():
     return (
         duration_s > osc.OPENING_DURATION_S - 0.05,
         f"the piece's opening tone of {osc.OPENING_DURATION_S} s",
-        f"{duration_s} s; {run_viewcast('music', 'status').stdout.splitlines()[0]}",
+        f"{duration_s} s; {osc.read_player_state()}",
     )
 
 
