@@ -17,6 +17,8 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [Bug: a brief dip of the capacity evicts a copy for good](bug-brief-dip-evicts-a-copy-for-good.md)
 - [`bundle` lifts a viewer's limit after a restore](bug-bundle-lifts-limit-after-restore.md)
 - [a burst of cues drains at a fraction of the rate that repairs have](bug-burst-of-cues-drains-slowly.md)
+- [A cache that answers the start of a backlog lets the publisher's log expire](bug-cache-hit-lets-publisher-log-expire.md)
+- [A restarted gateway misdates repaired messages](bug-restarted-gateway-misdates-repaired-messages.md)
 - [Cached messages expire while a subscriber waits for earlier ones that nobody has](bug-cache-expires-behind-lost-messages.md)
 - [a moved marker gives poses that are 0.27 m wrong, with exit code 0](bug-calibration-absorbs-moved-marker.md)
 - [the import lays a rig of portrait cameras on its side](bug-calibration-import-tips-portrait-rig.md)
