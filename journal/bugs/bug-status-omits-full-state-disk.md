@@ -1,0 +1,8 @@
+# The status omits a full state directory
+
+- **Found by:** An independent tester (a model).
+- **Symptom:** With a full state directory, `status` printed "No problems". The gateway could store no revocation list,
+  and `air off` exited with 1. Only the log and `doctor` named the fault.
+- **Cause:** The errors of the state files' writers are not part of the status.
+- **Fix:** Open.
+- **Test:** `KnownIssue.status_omits_full_state_disk`.
