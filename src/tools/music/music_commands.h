@@ -20,7 +20,7 @@ struct ServeOptions {
   std::optional<int> lead_ms;
 };
 
-// Returns only by an exception.
+// Returns after SIGINT, SIGTERM or SIGHUP, once the state is stored.
 void serve_music(const ServeOptions& options);
 
 // Returns the player's description of its state. Throws InputError if it refuses the command.

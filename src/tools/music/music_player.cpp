@@ -15,6 +15,8 @@ namespace {
 // One crash during a load may have another cause. Without a limit, a piece for which the kernel kills the player would
 // also end every restarted one.
 constexpr int kMaxLoadAttemptCount = 2;
+// Exceeds the time to decode a piece of kMaxPieceDuration.
+constexpr Duration kPreloadTime = 60s;
 
 }  // namespace
 
@@ -73,19 +75,29 @@ void MusicPlayer::run_block(Duration space_time, int64_t sample_count,
 
 void MusicPlayer::apply_requests(Duration space_time) {
   while (!due_requests_.empty() && complete_request(due_requests_.front(), space_time)) due_requests_.pop_front();
+  catch_up_playhead(space_time);
+  lagging_time_.reset();
+  if (due_requests_.empty()) return preload_piece(space_time);
   // The others wait for a load. A pause also keeps its turn, so that it undoes a start that waits before it.
   for (QueuedRequest& request : due_requests_) {
     const Action action = request.command.action;
     if (!request.is_answered && (action == Action::kPause || action == Action::kCancel))
       complete_request(request, space_time);
   }
+  lagging_time_.reset();
+}
+
+void MusicPlayer::catch_up_playhead(Duration space_time) {
+  if (!lagging_time_ || space_time <= *lagging_time_) return;
+  playhead_.skip_samples(audio::to_sample_count(space_time - *lagging_time_));
+  lagging_time_ = space_time;
 }
 
 bool MusicPlayer::complete_request(QueuedRequest& request, Duration space_time) try {
   if (!apply_request(request, space_time)) return false;
   if (std::exchange(request.is_answered, true)) return true;
   if (request.command.action != Action::kStatus) {
-    error_.clear();
+    if (sent_error_count_ == error_count_) error_.clear();
     ++revision_;
   }
   request.on_result({});
@@ -98,6 +110,7 @@ bool MusicPlayer::complete_request(QueuedRequest& request, Duration space_time) 
 
 bool MusicPlayer::apply_request(QueuedRequest& request, Duration space_time) {
   const Command& command = request.command;
+  catch_up_playhead(std::min(request.space_time.value_or(space_time), space_time));
   const bool was_paused = playhead_.get_state() == PlayState::kPaused;
   switch (command.action) {
     case Action::kLoad:
@@ -124,26 +137,47 @@ bool MusicPlayer::apply_request(QueuedRequest& request, Duration space_time) {
     case Action::kStatus:
       break;
   }
-  if (request.space_time && (was_paused || command.action == Action::kSeek))
-    playhead_.skip_samples(std::max<int64_t>(0, audio::to_sample_count(space_time - *request.space_time)));
+  if (was_paused || command.action == Action::kSeek) lagging_time_ = request.space_time;
   return true;
 }
 
-bool MusicPlayer::poll_load(Request& request) {
-  if (!loading_piece_.valid()) {
-    pieces_ = list_pieces(paths_);
-    loading_path_ = pieces_[find_piece(pieces_, request.command.piece)];
-    if (++request.load_attempt_count > kMaxLoadAttemptCount) {
-      throw InputError(fmt::format("cannot load \"{}\": the player has ended {} times during this load",
-                                   osc::format_untrusted_text(loading_path_.filename().string()),
-                                   kMaxLoadAttemptCount));
-    }
-    if (request.space_time) ++revision_;  // The request is in the stored snapshot, which must count this attempt.
-    loading_piece_ = std::async(std::launch::async, &MusicPlayer::decode_piece, this, loading_path_);
-  }
-  if (loading_piece_.wait_for(0s) != std::future_status::ready) return false;
+bool MusicPlayer::poll_load(QueuedRequest& request) {
+  if (!poll_decoding(request)) return false;
   set_piece(loading_path_, loading_piece_.get());
   return true;
+}
+
+// The start and the end of the decoding change the stored snapshot, which counts it as an attempt.
+bool MusicPlayer::poll_decoding(const QueuedRequest& request) {
+  if (loading_piece_.valid()) {
+    if (loading_piece_.wait_for(0s) != std::future_status::ready) return false;
+    if (std::exchange(is_decoding_, false)) ++revision_;
+    if (loading_sequence_ == request.sequence) return true;
+    loading_piece_ = {};
+  }
+  pieces_ = list_pieces(paths_);
+  loading_path_ = pieces_[find_piece(pieces_, request.command.piece)];
+  if (request.load_attempt_count >= kMaxLoadAttemptCount) {
+    throw InputError(fmt::format("cannot load \"{}\": the player has ended {} times during this load",
+                                 osc::format_untrusted_text(loading_path_.filename().string()), kMaxLoadAttemptCount));
+  }
+  if (request.space_time) ++revision_;
+  loading_sequence_ = request.sequence;
+  is_decoding_ = true;
+  loading_piece_ = std::async(std::launch::async, &MusicPlayer::decode_piece, this, loading_path_);
+  return false;
+}
+
+void MusicPlayer::preload_piece(Duration space_time) {
+  const auto is_load = [](const auto& entry) { return entry.second.command.action == Action::kLoad; };
+  const auto end = scheduled_requests_.upper_bound(space_time + kPreloadTime);
+  const auto entry = std::find_if(scheduled_requests_.begin(), end, is_load);
+  if (entry == end || entry->second.is_preload_refused) return;
+  try {
+    poll_decoding(entry->second);
+  } catch (const InputError&) {
+    entry->second.is_preload_refused = true;  // The load is tried again at its time, and then reports its error.
+  }
 }
 
 Piece MusicPlayer::decode_piece(const std::filesystem::path& path) const try {

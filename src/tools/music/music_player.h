@@ -3,6 +3,7 @@
 // Commands apply in order. A piece is decoded on another thread while the old one plays on, and later commands wait
 // for it. Only pause and cancel do not wait, since they must stop the old piece in time. A start whose stated time has
 // passed by then enters where the music would be, so that it stays in time with cues that were sent for the same time.
+// The next load with a stated time is decoded ahead of that time, so that its piece starts whole.
 #pragma once
 
 #include <deque>
@@ -21,7 +22,7 @@ struct Request {
   // Called once the command has applied or failed. `error` is empty after a success.
   std::function<void(const std::string& error)> on_result;
   std::optional<Duration> public_input_time;  // As in get_error_input_time.
-  int load_attempt_count = 0;                 // Includes those of earlier processes, which ended during theirs.
+  int load_attempt_count = 0;                 // Of earlier processes, which ended during theirs.
 };
 
 class MusicPlayer {
@@ -45,7 +46,7 @@ class MusicPlayer {
   // The piece, the tempos, the position and the commands that have not applied. The next sample plays at space_time.
   [[nodiscard]] nlohmann::json make_snapshot(Duration space_time) const;
   // Continues from the snapshot of an earlier process as if that had run until space_time. Call it before any request.
-  // The commands report to on_result. Throws InputError or nlohmann::json::exception.
+  // The commands report to on_result, as does a piece that is gone. Throws InputError or nlohmann::json::exception.
   void restore_snapshot(const nlohmann::json& snapshot, Duration space_time,
                         const std::function<void(const std::string& error)>& on_result);
 
@@ -54,6 +55,8 @@ class MusicPlayer {
   // The object that docs/music.md describes, for the next sample. It lists one piece, so that it stays small, and
   // successive values of status_index list them all.
   [[nodiscard]] nlohmann::json get_status(size_t status_index = 0) const;
+  // Until this is called, a later command's success does not clear an error from the status.
+  void record_sent_status() { sent_error_count_ = error_count_; }
   [[nodiscard]] bool has_error() const { return !error_.empty(); }
   // The status's error quotes its command. This is when that command was given, on the clock of the client library. It
   // is empty if the command is known to be private, or was given before a restart.
@@ -66,6 +69,7 @@ class MusicPlayer {
   struct QueuedRequest : Request {
     uint64_t sequence = 0;     // In the order of add_request.
     bool is_answered = false;  // It has applied ahead of a load, and applies again in its turn.
+    bool is_preload_refused = false;
   };
 
   // Passes each run of samples between two commands to advance_playhead.
@@ -74,7 +78,14 @@ class MusicPlayer {
   // These two return false while the request's piece is being decoded. The second throws InputError.
   bool complete_request(QueuedRequest& request, Duration space_time);
   bool apply_request(QueuedRequest& request, Duration space_time);
-  bool poll_load(Request& request);
+  bool poll_load(QueuedRequest& request);
+  // Returns whether loading_piece_ has the result for `request`. Throws InputError if the decoding cannot start.
+  bool poll_decoding(const QueuedRequest& request);
+  void preload_piece(Duration space_time);
+  // Advances the playhead from lagging_time_ to space_time.
+  void catch_up_playhead(Duration space_time);
+  // Throws InputError if the piece or its position no longer exists.
+  void restore_playhead(const nlohmann::json& snapshot);
   [[nodiscard]] Piece decode_piece(const std::filesystem::path& path) const;
   void set_piece(const std::filesystem::path& path, Piece piece);
 
@@ -87,13 +98,18 @@ class MusicPlayer {
   std::multimap<Duration, QueuedRequest> scheduled_requests_;
   std::deque<QueuedRequest> due_requests_;
   uint64_t request_count_ = 0;
-  // These two are of the first due request.
+  // These four are of the first due request, or of the next scheduled load.
   std::future<Piece> loading_piece_;
   std::filesystem::path loading_path_;
+  uint64_t loading_sequence_ = 0;
+  bool is_decoding_ = false;
+  // While late commands apply, the time at which the playhead had its state.
+  std::optional<Duration> lagging_time_;
   uint64_t revision_ = 0;
   std::string error_;  // Of the last command.
   std::optional<Duration> error_input_time_;
   uint64_t error_count_ = 0;
+  uint64_t sent_error_count_ = 0;
 };
 
 }  // namespace viewcast::music

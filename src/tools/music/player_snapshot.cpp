@@ -16,10 +16,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlayheadSnapshot, state, position, entry_posi
 namespace {
 
 // A command is stored as the OSC message that it came in, so that parse_command checks it again.
-nlohmann::json format_request(const Request& request, Duration default_time) {
+nlohmann::json format_request(const Request& request, Duration default_time, bool is_decoding) {
   return {{"message", nlohmann::json::binary(request.command.message)},
           {"space_time_us", request.space_time.value_or(default_time).count()},
-          {"load_attempt_count", request.load_attempt_count}};
+          {"load_attempt_count", request.load_attempt_count + (is_decoding ? 1 : 0)}};
 }
 
 Request parse_request(const nlohmann::json& entry, const std::function<void(const std::string&)>& on_result) {
@@ -30,6 +30,15 @@ Request parse_request(const nlohmann::json& entry, const std::function<void(cons
           .space_time = Duration(entry.at("space_time_us").get<int64_t>()),
           .on_result = on_result,
           .load_attempt_count = entry.at("load_attempt_count").get<uint8_t>()};
+}
+
+// The directory may have been named differently, as "./pieces" for "pieces". Returns `path` if no piece is that file.
+std::filesystem::path find_listed_path(const std::vector<std::filesystem::path>& pieces,
+                                       const std::filesystem::path& path) {
+  if (std::ranges::count(pieces, path) > 0) return path;
+  std::error_code error;
+  const auto piece = std::ranges::find_if(pieces, [&](const auto& other) { return equivalent(other, path, error); });
+  return piece != pieces.end() ? *piece : path;
 }
 
 }  // namespace
@@ -44,19 +53,33 @@ nlohmann::json MusicPlayer::make_snapshot(Duration space_time) const {
                           {"tempos", nlohmann::json::object()},
                           {"requests", nlohmann::json::array()}};
   for (const auto& [path, tempo] : tempos_) snapshot["tempos"][path.native()] = tempo;
-  for (const auto& [sequence, request] : requests) snapshot["requests"].push_back(format_request(*request, space_time));
+  for (const auto& [sequence, request] : requests) {
+    const bool is_decoding = is_decoding_ && sequence == loading_sequence_;
+    snapshot["requests"].push_back(format_request(*request, space_time, is_decoding));
+  }
   return snapshot;
+}
+
+void MusicPlayer::restore_playhead(const nlohmann::json& snapshot) {
+  const auto stored_path = snapshot.at("piece").get<std::string>();
+  if (stored_path.empty()) return;
+  const std::filesystem::path path = find_listed_path(pieces_, stored_path);
+  if (std::ranges::count(pieces_, path) == 0)
+    throw InputError(fmt::format("\"{}\" is no longer a piece", osc::format_untrusted_text(path.native())));
+  if (path != piece_path_) set_piece(path, decode_piece(path));
+  playhead_.restore_snapshot(snapshot.at("playhead").get<PlayheadSnapshot>());
 }
 
 void MusicPlayer::restore_snapshot(const nlohmann::json& snapshot, Duration space_time,
                                    const std::function<void(const std::string& error)>& on_result) {
-  for (const auto& [path, tempo] : snapshot.at("tempos").items()) tempos_[path] = tempo.get<Tempo>();
+  for (const auto& [path, tempo] : snapshot.at("tempos").items())
+    tempos_[find_listed_path(pieces_, path)] = tempo.get<Tempo>();
   if (const auto tempo = tempos_.find(piece_path_); tempo != tempos_.end()) playhead_.set_tempo(tempo->second);
-  if (const std::filesystem::path path = snapshot.at("piece").get<std::string>(); !path.empty()) {
-    if (std::ranges::find(pieces_, path) == pieces_.end())
-      throw InputError(fmt::format("\"{}\" is no longer a piece", osc::format_untrusted_text(path.native())));
-    if (path != piece_path_) set_piece(path, decode_piece(path));
-    playhead_.restore_snapshot(snapshot.at("playhead").get<PlayheadSnapshot>());
+  try {
+    restore_playhead(snapshot);
+  } catch (const InputError& error) {
+    record_error(error.what(), std::nullopt);
+    on_result(error_);
   }
   for (const nlohmann::json& entry : snapshot.at("requests")) add_request(parse_request(entry, on_result));
   const Duration snapshot_time(snapshot.at("space_time_us").get<int64_t>());

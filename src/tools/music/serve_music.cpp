@@ -1,8 +1,11 @@
 #include <fmt/core.h>
 
+#include <atomic>
+#include <csignal>
 #include <thread>
 
 #include "platform/runtime/address_text.h"
+#include "platform/runtime/ignored_signal.h"
 #include "sdk/client/publisher_inspection.h"
 #include "sdk/client/track_inspection.h"
 #include "tools/audio/music_message.h"
@@ -30,6 +33,14 @@ constexpr Duration kMaxCommandAge = 5s;
 // Bounds the work between two blocks.
 constexpr int kMaxPacketsPerBlock = 100;
 
+std::atomic<bool> is_stop_requested = false;
+
+void handle_stop_signals() {
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
+    if (!is_signal_ignored(signal_number)) std::signal(signal_number, [](int) { is_stop_requested = true; });
+  }
+}
+
 viewcast_track_client_options make_track_options(const ServeOptions& options) {
   return {.format = audio::kMusicFormat,
           .bits_per_second = static_cast<uint32_t>(options.kilobits_per_second * 1020) + kStatusBitsPerSecond,
@@ -53,7 +64,7 @@ class MusicServer {
     set_reliable_subscriptions(*subscriber_, {"*/cues", fmt::format("*{}", kPageTrackSuffix)});
   }
 
-  [[noreturn]] void serve() {
+  void serve() {
     connection_log_.wait_for_connection(publisher_);
     const Duration deadline = get_space_deadline(*publisher_.get_handle());
     lead_ = options_.lead_ms ? *options_.lead_ms * 1ms : std::min(deadline + kDefaultLeadMargin, audio::kMaxMusicLead);
@@ -63,6 +74,7 @@ class MusicServer {
       player_.restore_snapshot(snapshot, get_render_time(start_time),
                                std::bind_front(&MusicServer::report_result, this, "before the restart", std::nullopt));
     });
+    handle_stop_signals();
     write_log_line("the music player listens on {}, and sends {} ms ahead\n{}{}",
                    format_socket_address(socket_.get_local_address()), lead_ / 1ms, player_.describe_state(),
                    player_.describe_pieces());
@@ -76,7 +88,9 @@ class MusicServer {
       space_offset_ = space_clock_.read_offset(publisher_);
       receive_commands();
       publish_block(capture_time);
-      store_state(capture_time + kBlockDuration);
+      if (is_stop_requested) return store_state(capture_time + kBlockDuration);
+      if (state_file_.is_write_due(capture_time + kBlockDuration, player_.get_revision()))
+        store_state(capture_time + kBlockDuration);
       connection_log_.record_state(publisher_);
     }
   }
@@ -93,7 +107,6 @@ class MusicServer {
   }
 
   void store_state(Duration next_capture_time) {
-    if (!state_file_.is_write_due(next_capture_time, player_.get_revision())) return;
     state_file_.store_state(
         next_capture_time, player_.get_revision(),
         [snapshot = player_.make_snapshot(get_render_time(next_capture_time))] { return snapshot; });
@@ -222,6 +235,7 @@ class MusicServer {
     if (privacy == InputPrivacy::kPrivate && !is_private) status["error"] = "";
     std::string text = status.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
     sent_revision_ = player_.get_revision();
+    player_.record_sent_status();
     status_time_ = capture_time;
     status_rate_time_ = std::max(status_rate_time_, capture_time - kStatusPeriod) +
                         BitRate::from_bps(kStatusBitsPerSecond).get_transfer_time(static_cast<double>(text.size()));

@@ -47,6 +47,31 @@ std::optional<Duration> read_time_tag(ByteSpan bytes, std::optional<Duration> sp
   return time;
 }
 
+void append_time_tag(ByteVector& bytes, Duration space_time) {
+  append_word(bytes, static_cast<uint32_t>((space_time / 1s) + kSecondsFrom1900To1970));
+  append_word(bytes, static_cast<uint32_t>(to_seconds(space_time % 1s) * kFractionsPerSecond));
+}
+
+bool is_bundle(ByteSpan packet) {
+  return packet.size() >= kBundleHeaderSize && std::ranges::equal(packet.first(kBundleTag.size()), kBundleTag);
+}
+
+// split_packet must accept `packet` with old_space_time.
+void shift_nested_time_tags(MutableByteSpan packet, Duration old_space_time, Duration new_space_time) {
+  if (!is_bundle(packet)) return;
+  const MutableByteSpan tag = packet.subspan(kBundleTag.size());
+  if (const std::optional<Duration> time = read_time_tag(tag, old_space_time)) {
+    ByteVector new_tag;
+    append_time_tag(new_tag, *time - old_space_time + new_space_time);
+    std::ranges::copy(new_tag, tag.begin());
+  }
+  for (MutableByteSpan rest = packet.subspan(kBundleHeaderSize); !rest.empty();) {
+    const size_t size = read_word(rest);
+    shift_nested_time_tags(rest.subspan(kWordSize, size), old_space_time, new_space_time);
+    rest = rest.subspan(kWordSize + size);
+  }
+}
+
 MessageHandle deserialize_message(ByteSpan bytes, int& error) {
   ByteVector copy(bytes.begin(), bytes.end());
   return {lo_message_deserialise(copy.data(), bytes.size(), &error), lo_message_free};
@@ -79,7 +104,7 @@ void append_messages(ByteSpan packet, std::optional<Duration> space_now, std::op
   if (packet.empty() || packet.size() % kWordSize != 0)
     throw InputError(
         fmt::format("not an OSC packet: its size of {} bytes is no positive multiple of 4", packet.size()));
-  if (packet.size() < kBundleHeaderSize || !std::ranges::equal(packet.first(kBundleTag.size()), kBundleTag)) {
+  if (!is_bundle(packet)) {
     check_message(packet);
     messages.push_back({.bytes = {packet.begin(), packet.end()}, .space_time = space_time});
     return;
@@ -151,10 +176,20 @@ ByteVector encode_message(std::string_view address, const std::vector<Argument>&
 
 ByteVector encode_bundle(ByteSpan element, Duration space_time) {
   ByteVector bytes(kBundleTag.begin(), kBundleTag.end());
-  append_word(bytes, static_cast<uint32_t>((space_time / 1s) + kSecondsFrom1900To1970));
-  append_word(bytes, static_cast<uint32_t>(to_seconds(space_time % 1s) * kFractionsPerSecond));
+  append_time_tag(bytes, space_time);
   append_word(bytes, static_cast<uint32_t>(element.size()));
   bytes.insert(bytes.end(), element.begin(), element.end());
+  return bytes;
+}
+
+ByteVector shift_time_tags(ByteSpan packet, Duration old_space_time, Duration new_space_time) {
+  ByteVector bytes(packet.begin(), packet.end());
+  try {
+    split_packet(packet, old_space_time);
+  } catch (const InputError&) {
+    return bytes;
+  }
+  shift_nested_time_tags(bytes, old_space_time, new_space_time);
   return bytes;
 }
 

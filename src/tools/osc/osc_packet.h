@@ -45,6 +45,9 @@ void check_space_time(Duration space_time, Duration space_now);
 ByteVector encode_message(std::string_view address, const std::vector<Argument>& arguments);
 // `element` is a message or a bundle.
 ByteVector encode_bundle(ByteSpan element, Duration space_time);
+// Returns the packet that was sent at old_space_time, with each time tag as far from new_space_time. One that
+// split_packet refuses is returned unchanged.
+ByteVector shift_time_tags(ByteSpan packet, Duration old_space_time, Duration new_space_time);
 
 // Replaces control characters, and shortens the text, for a log line or an error message.
 std::string format_untrusted_text(std::string_view text);

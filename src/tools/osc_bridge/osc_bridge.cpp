@@ -4,15 +4,17 @@
 #include <strings.h>
 #include <sys/signalfd.h>
 
-#include <array>
+#include <vector>
 
 #include "platform/files/signal_block.h"
 #include "platform/runtime/address_text.h"
+#include "sdk/client/api_errors.h"
 #include "sdk/client/track_inspection.h"
 #include "tools/audio/music_message.h"
 #include "tools/osc/osc_socket.h"
 #include "tools/osc/space_time.h"
 #include "tools/osc/state_file.h"
+#include "tools/osc_bridge/cue_destination.h"
 #include "tools/osc_bridge/cue_input.h"
 #include "tools/osc_bridge/cue_output.h"
 #include "tools/stream_io/connection_log.h"
@@ -55,7 +57,7 @@ class Bridge {
       if (socket_ && socket_->is_reached_by(address))
         throw InputError(
             fmt::format("--send-to {} is the bridge's own address, or includes it; give --listen another port", text));
-      destinations_.push_back({.address = address, .socket = Socket(get_wildcard_address(address))});
+      destinations_.emplace_back(address);
     }
     if (!options.viewer_credential_path.empty()) open_output();
     state_file_.load_state([this](const nlohmann::json& root) { restore_timed_cues(parse_timed_cues(root)); });
@@ -69,7 +71,8 @@ class Bridge {
         end_time = std::min(end_time, read_api_clock() + kExitDelay);
     }
     const size_t timed_count = get_revision() > 0 ? store_timed_cues() : 0;
-    const size_t count = input_.count_queued_cues() + (state_file_.wait_for_write() ? 0 : timed_count);
+    size_t count = input_.count_queued_cues() + (state_file_.wait_for_write() ? 0 : timed_count);
+    for (const CueDestination& destination : destinations_) count += destination.count_queued_messages();
     if (count > 0) throw std::runtime_error(fmt::format("{} waiting cues were dropped at the exit", count));
     if (const uint64_t undelivered_count =
             publisher_ ? count_undelivered_messages(*publisher_->client.get_handle()) : 0)
@@ -81,19 +84,10 @@ class Bridge {
   }
 
  private:
-  struct Destination {
-    SocketAddress address;
-    Socket socket;
-    std::error_code error;  // Of the last message.
-  };
   struct Client {
     TrackClient client;
     ConnectionLog log;
   };
-
-  static SocketAddress get_wildcard_address(const SocketAddress& address) {
-    return address.is_ipv4() ? SocketAddress::from_ipv4(0, 0) : SocketAddress{};
-  }
 
   void open_input() {
     own_track_ = fmt::format("{}/{}", takes::check_track_credential(options_.connection.credential_path, kTrackName),
@@ -124,9 +118,13 @@ class Bridge {
 
   [[nodiscard]] uint64_t get_revision() const { return input_.get_revision() + output_.get_revision(); }
 
+  [[nodiscard]] TimedCues collect_timed_cues() const {
+    return {.messages = output_.list_scheduled_cues(), .takes = input_.get_scheduled_takes()};
+  }
+
   // Returns their number.
   size_t store_timed_cues() {
-    TimedCues cues{.messages = output_.list_scheduled_cues(), .takes = input_.get_scheduled_takes()};
+    TimedCues cues = collect_timed_cues();
     const size_t count = cues.count_cues();
     state_file_.store_state(read_api_clock(), get_revision(), std::bind_front(format_timed_cues, std::move(cues)));
     return count;
@@ -148,7 +146,9 @@ class Bridge {
   Duration run_turn() {
     space_offset_ = space_clock_.read_offset(get_clock_client());
     Duration next_time = read_api_clock() + kStatusInterval;
+    for (CueDestination& destination : destinations_) destination.send_queued_messages();
     if (publisher_ && socket_) {
+      check_not_replaced(publisher_->client);
       receive_packets(*socket_);
       next_time = std::min(next_time, publish_cues(publisher_->client, socket_->get_drain_time()));
       publisher_->log.record_state(publisher_->client);
@@ -167,10 +167,20 @@ class Bridge {
     return next_time;
   }
 
+  // Otherwise a destination of both bridges would get each cue twice.
+  void check_not_replaced(const TrackClient& client) const {
+    const char* error = client.get_connection_error();
+    if (error == nullptr || std::string_view(error) != kReplacedMessage) return;
+    throw std::runtime_error(fmt::format("{}; {} cues were waiting in this bridge", error,
+                                         input_.count_queued_cues() + collect_timed_cues().count_cues()));
+  }
+
   void wait_for_events(Duration end_time) {
-    std::array<pollfd, 3> descriptors{{{signal_descriptor_.get(), POLLIN},
+    std::vector<pollfd> descriptors{{signal_descriptor_.get(), POLLIN},
                                        {socket_ ? socket_->get_descriptor() : -1, POLLIN},
-                                       {subscriber_ ? subscriber_->client.get_file_descriptor() : -1, POLLIN}}};
+                                       {subscriber_ ? subscriber_->client.get_file_descriptor() : -1, POLLIN}};
+    for (const CueDestination& destination : destinations_)
+      descriptors.push_back({destination.get_blocked_descriptor(), POLLOUT});
     const Duration duration = std::max(0us, end_time - read_api_clock());
     const timespec timeout{.tv_sec = duration / 1s, .tv_nsec = (duration % 1s) / 1ns};
     check_system_call(TEMP_FAILURE_RETRY(ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr)), "ppoll");
@@ -218,11 +228,7 @@ class Bridge {
   }
 
   void send_message(ByteSpan message) {
-    for (auto& [address, socket, last_error] : destinations_) {
-      const std::error_code error = socket.send_datagram(message, address);
-      if (std::exchange(last_error, error) != error && error)
-        write_log_line("error: cannot send to {}: {}", format_socket_address(address), error.message());
-    }
+    for (CueDestination& destination : destinations_) destination.send_message(message);
   }
 
   BridgeOptions options_;
@@ -232,7 +238,7 @@ class Bridge {
   StateFile state_file_{get_state_path(options_)};
   std::string own_track_;
   std::optional<Socket> socket_;
-  std::vector<Destination> destinations_;
+  std::vector<CueDestination> destinations_;
   std::optional<Client> publisher_;
   std::optional<Client> subscriber_;
   SpaceClockOffset space_clock_;

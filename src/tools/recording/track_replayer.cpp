@@ -8,6 +8,8 @@
 #include "core/wire/data_messages.h"
 #include "platform/security/credential.h"
 #include "sdk/client/track_inspection.h"
+#include "tools/osc/osc_packet.h"
+#include "tools/osc/space_time.h"
 #include "tools/recording/acknowledgement_wait.h"
 #include "tools/recording/replay_selection.h"
 #include "tools/stream_io/stream_commands.h"
@@ -68,6 +70,7 @@ void TrackReplayer::set_format(const std::string& format) {
 void TrackReplayer::publish_messages(RecordingReader& reader, ReplayTimeline& timeline,
                                      const std::atomic<bool>& is_stopped) {
   uint64_t recorded_time_ns = 0;
+  osc::SpaceClockOffset space_clock;
   for (auto message = reader.read_frame(); message && !is_stopped; message = reader.read_frame()) {
     if (!message->track || message->stream_name != name_) continue;
     if (is_message_omitted_ && is_message_omitted_(published_name_, message->payload)) continue;
@@ -80,7 +83,12 @@ void TrackReplayer::publish_messages(RecordingReader& reader, ReplayTimeline& ti
         std::this_thread::sleep_for(std::min(Duration(last_time_us_ - now_us), kStatusInterval));
         continue;
       }
-      if (publish_or_drop_message(client_, message->payload, last_time_us_)) break;
+      ByteVector payload(message->payload.begin(), message->payload.end());
+      if (declaration_.format == "osc") {
+        payload = osc::shift_time_tags(payload, Duration(message->instant_time_ns / 1000),
+                                       Duration(last_time_us_) + space_clock.read_offset(client_));
+      }
+      if (publish_or_drop_message(client_, payload, last_time_us_)) break;
       if (++rejection_count == kMaxRejectionCount) throw std::runtime_error(viewcast_get_last_error());
       std::this_thread::sleep_for(kRetryInterval);
     }

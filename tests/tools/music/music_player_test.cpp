@@ -201,7 +201,58 @@ TEST_F(MusicPlayerTest, ARestoredPlayerContinuesWhereTheMusicWouldBe) {
   EXPECT_THAT(restore_player(13s), HasSubstr("solo.wav: playing at 0:01.0 of 0:04.0, 60 beats a minute, 3 a bar; sch"));
   EXPECT_THAT(restore_player(1000h), HasSubstr("solo.wav: paused at 0:03.0"));
   remove(directory_.get_path() / "solo.wav");
-  EXPECT_THROW(restore_player(13s), InputError);
+  MusicPlayer restored({directory_.get_path()});
+  results_.clear();
+  restored.restore_snapshot(snapshot, 13s, [&](const std::string& error) { results_.push_back(error); });
+  EXPECT_THAT(results_, ElementsAre(HasSubstr("is no longer a piece")));
+  EXPECT_THAT(restored.describe_state(), HasSubstr("duet.wav: paused at 0:00.0 of 0:04.0; scheduled commands: 1"));
+}
+
+TEST_F(MusicPlayerTest, ARestoredPlayerFindsItsPieceUnderAnotherSpellingOfTheDirectory) {
+  write_piece("duet.wav");
+  write_piece("solo.wav");
+  MusicPlayer player({directory_.get_path()});
+  send_command(player, "load", {"solo"});
+  send_command(player, "tempo", {60.0});
+  wait_for_results(player, 2);
+  MusicPlayer restored({directory_.get_path() / "."});
+  restored.restore_snapshot(player.make_snapshot(0s), 0s, [](const std::string& error) { FAIL() << error; });
+  EXPECT_EQ(restored.describe_state(), player.describe_state());
+}
+
+TEST_F(MusicPlayerTest, CommandsThatWaitedForALoadApplyAtTheirOwnTimes) {
+  MusicPlayer player({write_piece("duet.wav")});
+  send_command(player, "load", {"duet"}, 1s);
+  send_command(player, "play", {}, 1s);
+  send_command(player, "pause", {}, 2500ms);
+  while (results_.size() < 3) player.render_block(60s, 1);
+  EXPECT_EQ(player.describe_state(), "duet.wav: paused at 0:01.5 of 0:04.0");
+}
+
+TEST_F(MusicPlayerTest, ATimedLoadIsDecodedAheadSoThatItsPieceStartsWhole) {
+  write_piece("duet.wav");
+  write_piece("solo.wav");
+  MusicPlayer player({directory_.get_path()});
+  send_command(player, "load", {"solo"}, 10s);
+  send_command(player, "play", {}, 10s);
+  const auto get_attempt_count = [&] { return player.make_snapshot(0s)["requests"][0]["load_attempt_count"]; };
+  player.render_block(0s, 1);
+  ASSERT_EQ(get_attempt_count(), 1);
+  while (get_attempt_count() == 1) player.render_block(0s, 1);
+  EXPECT_EQ(player.get_status()["piece"], "");
+  EXPECT_EQ(std::ranges::count(player.render_block(10s, kSecond), kLevel), 2 * kSecond);
+}
+
+TEST_F(MusicPlayerTest, AnErrorStaysUntilAStatusHasCarriedIt) {
+  MusicPlayer player({write_piece("duet.wav")});
+  send_command(player, "load", {"solo"});
+  send_command(player, "play");
+  wait_for_results(player, 2);
+  EXPECT_THAT(player.get_status()["error"].get<std::string>(), HasSubstr("no piece has"));
+  player.record_sent_status();
+  send_command(player, "pause");
+  wait_for_results(player, 3);
+  EXPECT_EQ(player.get_status()["error"], "");
 }
 
 TEST_F(MusicPlayerTest, ALoadIsRefusedOnceTwoPlayersHaveEndedDuringIt) {

@@ -53,6 +53,20 @@ TEST(OscPacketTest, ALongPastTimeTagIsImmediateAndADistantFutureOneIsRefused) {
   EXPECT_EQ(split_packet(encode_bundle(message, kWrapTime + 1h), kWrapTime - 1h).at(0).space_time, kWrapTime + 1h);
 }
 
+TEST(OscPacketTest, ShiftsEveryTimeTagAndLeavesOtherPacketsUnchanged) {
+  const ByteVector message = encode_message("/go", {1.5});
+  const auto encode_nested_bundle = [&](Duration time) {
+    return encode_bundle(encode_bundle(message, time + 2500ms), time + 1s);
+  };
+  const Duration old_time = 1'800'000'000s;
+  const Duration new_time = old_time + 1000h;
+  EXPECT_EQ(shift_time_tags(encode_nested_bundle(old_time), old_time, new_time), encode_nested_bundle(new_time));
+  ByteVector truncated_bundle = encode_nested_bundle(old_time);
+  truncated_bundle.resize(truncated_bundle.size() - 4);
+  for (const ByteVector& packet : {message, truncated_bundle, encode_bundle(message, 100s), make_bytes("{}")})
+    EXPECT_EQ(shift_time_tags(packet, old_time, new_time), packet);
+}
+
 TEST(OscPacketTest, CarriesColoursAndArraysUnread) {
   for (const std::string_view text : {"/a\0\0,r\0\0\1\2\3\4"sv, "/a\0\0,[i]\0\0\0\0\0\0\0\1"sv}) {
     const std::vector<Message> messages = split_packet(make_bytes(text));
