@@ -5,5 +5,5 @@
   were gone. Only the log had a warning.
 - **Cause:** `MusicPlayer::restore_snapshot` throws for the piece before it restores the requests. `list_pieces` does
   not normalize paths.
-- **Fix:** Open.
-- **Test:** `KnownIssue.player_restart_drops_waiting_commands`.
+- **Fix:** A piece that is gone is an error of the status, and the commands are restored anyway. Stored paths are matched by the file that they name.
+- **Test:** `Regression.recording.player_restart_drops_waiting_commands`.

@@ -5,5 +5,5 @@
   cue arrived twice.
 - **Cause:** A bridge learns of its replacement only when it publishes. `ConnectionLog::record_state` checks that only
   for a camera.
-- **Fix:** Open.
-- **Test:** `KnownIssue.replaced_bridge_duplicates_cues`.
+- **Fix:** Each turn checks for the replacement. The bridge then exits with 1, and counts its waiting cues, which a successor on another machine does not have.
+- **Test:** `Regression.recording.replaced_bridge_duplicates_cues`.

@@ -5,5 +5,5 @@
   s.
 - **Cause:** `restore_snapshot` passes all three times while the piece loads. `play` then skips to the present, and
   `pause` stays there.
-- **Fix:** Open.
-- **Test:** `KnownIssue.restarted_player_pauses_at_wrong_position`.
+- **Fix:** Late commands apply in order, each at its own time, and the playhead catches up between them.
+- **Test:** `Regression.recording.restarted_player_pauses_at_wrong_position`.

@@ -3,5 +3,5 @@
 - **Found by:** An independent tester (a model).
 - **Symptom:** SIGTERM followed `play` and `pause` at once. The restarted player played.
 - **Cause:** `MusicServer` handles no signal, so a stop equals a crash, and the last state is not stored.
-- **Fix:** Open.
-- **Test:** `KnownIssue.stopped_player_forgets_pause`.
+- **Fix:** SIGINT, SIGTERM and SIGHUP end the loop after a last store, with exit code 0.
+- **Test:** `Regression.recording.stopped_player_forgets_pause`.

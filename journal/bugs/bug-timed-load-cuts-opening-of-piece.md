@@ -5,5 +5,5 @@
   were skipped.
 - **Cause:** `MusicPlayer::poll_load` starts to decode at the command's time. The waiting `play` then skips the time
   that has passed.
-- **Fix:** Open.
-- **Test:** `KnownIssue.timed_load_cuts_opening_of_piece`.
+- **Fix:** The next timed `load` is decoded up to 60 s ahead. Only a decoding that the process ended in counts as an attempt. With `--delay-ms`, the head start is only that delay less the lead, so a long piece can still lose its opening.
+- **Test:** `Regression.recording.timed_load_cuts_opening_of_piece`.

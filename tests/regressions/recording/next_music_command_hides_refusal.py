@@ -24,4 +24,4 @@ def check_report():
     return errors, "an error for the refused load", f"{len(errors)} errors; {state}"
 
 
-run_case(check_report, expected_failure="intermittent")
+run_case(check_report)

@@ -25,4 +25,4 @@ def check_state():
     return "paused" in state, "paused music", state
 
 
-run_case(check_state, expected_failure="intermittent")
+run_case(check_state)

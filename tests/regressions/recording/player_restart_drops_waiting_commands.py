@@ -30,4 +30,4 @@ def check_commands():
     return "scheduled commands: 2" in state, "2 scheduled commands", state
 
 
-run_case(check_commands, expected_failure="deterministic")
+run_case(check_commands)

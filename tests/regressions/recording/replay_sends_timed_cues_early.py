@@ -45,4 +45,4 @@ def check_replay():
     return abs(interval_s - live_interval_s) < 0.5, f"an interval of {live_interval_s:.2f} s", f"{interval_s:.2f} s"
 
 
-run_case(check_replay, expected_failure="intermittent")
+run_case(check_replay)

@@ -29,4 +29,4 @@ def check_position():
     return "paused at 0:00.5" in state, "paused at 0:00.5", state
 
 
-run_case(check_position, expected_failure="intermittent")
+run_case(check_position)

@@ -34,4 +34,4 @@ def check_piece():
     )
 
 
-run_case(check_piece, expected_failure="intermittent")
+run_case(check_piece)

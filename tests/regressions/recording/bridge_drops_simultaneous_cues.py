@@ -36,4 +36,4 @@ def check_cues():
     return cue_count == CUE_COUNT, f"{CUE_COUNT} cues", f"{cue_count} cues and {error_count} errors"
 
 
-run_case(check_cues, expected_failure="intermittent")
+run_case(check_cues)
