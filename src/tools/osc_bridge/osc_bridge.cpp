@@ -177,8 +177,8 @@ class Bridge {
 
   void wait_for_events(Duration end_time) {
     std::vector<pollfd> descriptors{{signal_descriptor_.get(), POLLIN},
-                                       {socket_ ? socket_->get_descriptor() : -1, POLLIN},
-                                       {subscriber_ ? subscriber_->client.get_file_descriptor() : -1, POLLIN}};
+                                    {socket_ ? socket_->get_descriptor() : -1, POLLIN},
+                                    {subscriber_ ? subscriber_->client.get_file_descriptor() : -1, POLLIN}};
     for (const CueDestination& destination : destinations_)
       descriptors.push_back({destination.get_blocked_descriptor(), POLLOUT});
     const Duration duration = std::max(0us, end_time - read_api_clock());
