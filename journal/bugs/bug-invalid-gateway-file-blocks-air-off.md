@@ -6,5 +6,6 @@
   air.
 - **Cause:** `read_gateway_file` in listener_options.cpp validates the whole file, but needs only `[http]` and
   `gateway.index`.
-- **Fix:** Open.
-- **Test:** `KnownIssue.invalid_gateway_file_blocks_air_off`.
+- **Fix:** `parse_listener_settings` reads only those keys. After a syntax error, it parses each line by itself. An error
+  in `listen`, `tls_certificate` or `token_file` still needs the URL and `--token-file`.
+- **Tests:** `Regression.privacy.invalid_gateway_file_blocks_air_off` and `ListenerFileTest`.

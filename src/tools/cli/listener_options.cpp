@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "core/base/error.h"
+#include "daemon/config/listener_file.h"
 
 namespace viewcast {
 namespace {
@@ -10,9 +11,8 @@ namespace {
 constexpr const char* kInstalledGatewayFile = "/etc/viewcast/gateway.toml";
 
 StatusQuery read_gateway_file(const std::filesystem::path& path) {
-  const GatewayFile file = load_gateway_file(path);
-  if (!file.http) throw InputError(fmt::format("{} has no [http] table", path.string()));
-  StatusQuery query = make_local_query(*file.http, file.gateway.gateway_index);
+  const ListenerSettings settings = load_listener_settings(path);
+  StatusQuery query = make_local_query(settings.http, settings.gateway_index);
   query.advice =
       fmt::format(". If the certificate or token of {} has changed, reload the gateway first", path.string());
   return query;

@@ -25,6 +25,8 @@ void print_tickets(TicketOptions options) {
   constexpr size_t kIdLength = 20;
   const std::string key = load_private_ticket_key(options.key_file);
   Ticket& ticket = options.ticket;
+  if (!is_valid_name(options.show_name))
+    throw InputError(fmt::format("--show {:?} is no valid name, so no edge has that audience.show", options.show_name));
   ticket.show_names = {options.show_name};
   ticket.expiry_time = parse_expiry_time(options.expiry_text, read_wall_time());
   if (ticket.expiry_time <= read_wall_time()) {

@@ -20,4 +20,4 @@ def check_air_off():
     return result.returncode == 0, "exit code 0", f"{result.returncode}: {result.stdout}{result.stderr}"
 
 
-run_case(check_air_off, expected_failure="deterministic")
+run_case(check_air_off)
