@@ -175,6 +175,7 @@ std::optional<std::string> EdgeWebService::choose_other_edge(const HttpRequest& 
   const std::vector<std::string> urls = redirect_targets_.list_live_urls(report_->edge.live_edges);
   for (size_t attempt_count = 0; attempt_count < urls.size(); ++attempt_count) {
     const std::string& url = urls[redirection_count_++ % urls.size()];
+    // A URL with a path prefix is no origin, so it qualifies although its proxy may also serve this edge.
     if (parse_origin(url) != parse_authority(request.host, url.starts_with("https"))) return url;
   }
   return std::nullopt;

@@ -17,7 +17,7 @@ Origin require_origin(std::string_view key, const std::string& url) {
 std::vector<std::string> normalize_site_urls(const HttpConfig& config) {
   std::vector<std::string> urls;
   urls.reserve(config.site_urls.size());
-  for (const std::string& url : config.site_urls) urls.push_back(require_origin("http.site_urls", url).format_url());
+  for (const std::string& url : config.site_urls) urls.push_back(require_base_url("http.site_urls:", url).format_url());
   return urls;
 }
 
@@ -32,7 +32,7 @@ AccessConfig make_access_config(const HttpConfig& config) {
     access.host_names.insert(origin->host_name);
   }
   for (const std::string& url : config.site_urls) {
-    access.host_names.insert(access.origins.emplace_back(require_origin("http.site_urls", url)).host_name);
+    access.host_names.insert(access.origins.emplace_back(require_base_url("http.site_urls:", url).origin).host_name);
   }
   for (const std::string& url : config.allowed_origins)
     access.origins.push_back(require_origin("http.allowed_origins", url));

@@ -20,26 +20,26 @@ StatusQuery make_local_query(const HttpConfig& http, uint16_t gateway_index) {
                     .certificate_file = http.tls_certificate_file};
   // Between a renewal of the file and the reload, the listener's certificate proves the name that browsers use.
   if (is_secure && gateway_index < http.site_urls.size()) {
-    if (const auto origin = parse_origin(http.site_urls[gateway_index])) query.host = origin->format_authority();
+    if (const auto url = parse_base_url(http.site_urls[gateway_index])) query.host = url->origin.format_authority();
   }
   return query;
 }
 
 HttpResponse send_listener_request(const StatusQuery& query, HttpRequest request, unsigned accepted_status_code) {
-  const std::optional<Origin> server =
-      parse_origin(query.url.find("://") == std::string::npos ? "http://" + query.url : query.url);
-  if (!server) throw InputError(fmt::format("URL \"{}\" is not http://HOST:PORT or https://HOST:PORT", query.url));
+  const BaseUrl server =
+      require_base_url("URL", query.url.find("://") == std::string::npos ? "http://" + query.url : query.url);
+  request.path.insert(0, server.path_prefix);
   if (!query.token_file.empty()) request.token = load_token_file(query.token_file);
   request.host = query.host;
   HttpResponse response;
   try {
-    response = fetch_http_response(*server, request, query.authority_file, query.certificate_file);
+    response = fetch_http_response(server.origin, request, query.authority_file, query.certificate_file);
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(error.what() + query.advice);
   }
   if (response.status_code != 200 && response.status_code != accepted_status_code) {
     throw std::runtime_error(fmt::format(
-        "{} {}{} returned status {}: {:?}{}", request.is_put ? "PUT" : "GET", server->format_url(), request.path,
+        "{} {}{} returned status {}: {:?}{}", request.is_put ? "PUT" : "GET", server.origin.format_url(), request.path,
         response.status_code, response.body.substr(0, std::min<size_t>(2000, response.body.find('\n'))),
         response.status_code == 401 ? "; --token-file names the token" + query.advice : ""));
   }

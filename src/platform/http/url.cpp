@@ -1,7 +1,10 @@
 #include "platform/http/url.h"
 
 #include <algorithm>
+#include <array>
 #include <charconv>
+
+#include "core/base/error.h"
 
 namespace viewcast {
 namespace {
@@ -17,6 +20,17 @@ bool is_valid_host_name(std::string_view name) {
     return name.find_first_not_of("0123456789abcdef:.", 1) == name.size() - 1;
   }
   return !name.empty() && name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789-._") == std::string_view::npos;
+}
+
+bool is_valid_path_prefix(std::string_view path) {
+  // RFC 3986, section 3.3.
+  const auto is_path_character = [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || std::string_view("/-._~%!$&'()*+,;=:@").find(letter) != std::string_view::npos;
+  };
+  const std::string directory = std::string(path) + "/";
+  return std::ranges::all_of(path, is_path_character) &&
+         std::ranges::all_of(std::array{"//", "/./", "/../"},
+                             [&](const char* segment) { return directory.find(segment) == std::string::npos; });
 }
 
 }  // namespace
@@ -42,6 +56,23 @@ std::optional<Origin> parse_origin(std::string_view text) {
   text.remove_prefix(separator + 3);
   if (text.ends_with('/')) text.remove_suffix(1);
   return parse_authority(text, scheme == "https");
+}
+
+std::optional<BaseUrl> parse_base_url(std::string_view text) {
+  const size_t separator = text.find("://");
+  if (separator == std::string_view::npos) return std::nullopt;
+  const size_t path_index = std::min(text.find('/', separator + 3), text.size());
+  const std::optional<Origin> origin = parse_origin(text.substr(0, path_index));
+  std::string_view path = text.substr(path_index);
+  if (path.ends_with('/')) path.remove_suffix(1);
+  if (!origin || !is_valid_path_prefix(path)) return std::nullopt;
+  return BaseUrl{*origin, std::string(path)};
+}
+
+BaseUrl require_base_url(std::string_view label, std::string_view text) {
+  if (std::optional<BaseUrl> url = parse_base_url(text)) return *std::move(url);
+  throw InputError(std::string(label) + " \"" + std::string(text) +
+                   "\" is not http://HOST:PORT or https://HOST:PORT, with an optional path prefix");
 }
 
 }  // namespace viewcast

@@ -137,9 +137,8 @@ void print_link(const std::string& credential_path, const std::string& url) {
     throw InputError(
         fmt::format("{}: belongs to {}, not to a viewer", credential_path, format_identity(credential.get_identity())));
   }
-  const std::optional<Origin> origin = parse_origin(url);
-  if (!origin) throw InputError(fmt::format("URL \"{}\" is not http://HOST:PORT or https://HOST:PORT", url));
-  fmt::print("{}/#token={}\n", origin->format_url(),
+  const BaseUrl base_url = require_base_url("URL", url);
+  fmt::print("{}/#token={}\n", base_url.format_url(),
              format_guest_token(make_guest_credential(credential, credential_path)));
 }
 

@@ -32,11 +32,10 @@ void print_tickets(TicketOptions options) {
   if (ticket.expiry_time <= read_wall_time()) {
     throw InputError(fmt::format("--expires: {} is not in the future", format_utc_time(ticket.expiry_time)));
   }
-  const std::optional<Origin> origin = parse_origin(options.url);
-  if (!origin) throw InputError(fmt::format("--url \"{}\" is not http://HOST:PORT or https://HOST:PORT", options.url));
+  const BaseUrl base_url = require_base_url("--url", options.url);
   for (size_t index = 0; index < options.ticket_count; ++index) {
     ticket.id = generate_random_text().substr(0, kIdLength);
-    fmt::print("{} {}/#token={}\n", ticket.id, origin->format_url(), sign_ticket(ticket, key));
+    fmt::print("{} {}/#token={}\n", ticket.id, base_url.format_url(), sign_ticket(ticket, key));
   }
 }
 

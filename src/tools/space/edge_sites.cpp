@@ -50,8 +50,8 @@ EdgeSiteDescription read_edge_site(const TomlField& table) {
     field->reject_value("the urls of the edge sites replace this key");
   if (const auto field = http.find_field("viewer_credential")) field->reject_value("an edge's browsers use tickets");
   for (const TomlField& element : table.get_field("urls").read_array(site.addresses.size(), site.addresses.size())) {
-    if (!parse_origin(site.urls.emplace_back(element.read_string())))
-      element.reject_value("expected https://HOST or https://HOST:PORT");
+    if (!parse_base_url(site.urls.emplace_back(element.read_string())))
+      element.reject_value("expected https://HOST or https://HOST:PORT, with an optional path prefix");
   }
   return site;
 }

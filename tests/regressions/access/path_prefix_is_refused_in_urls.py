@@ -22,4 +22,4 @@ def check_urls():
     return exit_codes == [0, 0], "the exit codes [0, 0]", f"{exit_codes}: {link.stderr} {bundle.stderr}"
 
 
-run_case(check_urls, expected_failure="deterministic")
+run_case(check_urls)
