@@ -122,6 +122,7 @@ class FileTest(SiteTestCase):
             self.assertRegex(run_command("load", name)[1], rf"^{name}: paused at 0:00.0 of (0:20|1:30).[01]$")
             self.assertEqual(run_command("play")[0], 0)
             wait_for_tone(path, 300 + 100 * index, receiver)
+        self.assertIn("is not a time in seconds since 1970", run_command("play", "--at", "20:00")[1])
         self.assertRegex(run_command("load", "old")[1], r"of 0:20.[01]$")
         self.assertEqual([run_command(*command)[0] for command in (["load", "e"], ["play"])], [0, 0])
         for name in ("phone", "empty", "radio"):

@@ -1,5 +1,5 @@
 // viewcast music serve, and the subcommands that control it.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
@@ -46,6 +46,12 @@ void add_serve_command(CLI::App& group) {
   });
 }
 
+// Returns the error of --at, or nothing.
+std::string check_epoch_time(std::string text) {
+  if (CLI::Range(0.0, 4e9)(text).empty()) return {};
+  return fmt::format("{:?} is not a time in seconds since 1970; for a time of day, use $(date +%s -d 20:00)", text);
+}
+
 // The player checks the values, as it does those of other OSC programs.
 void add_control_command(CLI::App& group, std::string name, const char* description,
                          const std::vector<Parameter>& parameters = {}) {
@@ -61,7 +67,7 @@ void add_control_command(CLI::App& group, std::string name, const char* descript
   if (name != "status") {
     command
         ->add_option("--at", options->time_s, "When it takes effect, in seconds since 1970 on the clock of the space")
-        ->check(CLI::Range(0.0, 4e9).description(""));
+        ->check(check_epoch_time);
   }
   std::ranges::replace(name, '-', '_');
   command->callback([options, name] {
