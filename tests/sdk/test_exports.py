@@ -106,6 +106,17 @@ class ExportTest(unittest.TestCase):
             has_dancer = [max(pixels[offset : offset + 4096]) > 200 for offset in range(0, len(pixels), 4096)]
             self.assertEqual(has_dancer, [True] * picture_count)
 
+    def test_a_stage_is_shown_from_a_side_that_a_camera_films(self):
+        # The default eye is at -X of this stage, from where the square is a line.
+        camera = {"index": 0, "position": [0.2, 1.2, 2], "orientation": [0, 0, 0, 1]}
+        camera |= {"horizontal_fov_radians": 1, "vertical_fov_radians": 1}
+        site = {"name": "lon", "stage": [0.2, 0, 0], "dancer_positions": [], "cameras": [camera]}
+        self.write_frames([0, 100_000], [(0, "viewcast.layout", {"sites": [site]})])
+        self.export_take("out.mp4 --size 64x64 --stage lon")
+        run_program("ffmpeg", "-i", "out.mp4", "-f", "rawvideo", "-pix_fmt", "gray", "out.raw", cwd=self.directory)
+        middle_row = (self.directory / "out.raw").read_bytes()[32 * 64 : 33 * 64]
+        self.assertGreater(sum(value > 200 for value in middle_row), 20)
+
     def test_an_export_names_the_gaps_that_it_covers_and_keeps_their_time(self):
         gaps = [
             {"source": source, "start_us": START_US + start_us, "end_us": START_US + 6_000_000, "text": f"<{source}>"}

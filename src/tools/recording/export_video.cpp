@@ -23,6 +23,8 @@ constexpr Duration kMinPeriod = 8ms;
 constexpr Duration kMaxPause = 6h;
 constexpr unsigned kMaxThreadCount = 16;
 constexpr double kCloseUpDistance = 4;
+constexpr double kMinCameraCosine = 0.49;
+constexpr double kMinDirectionLength = 0.1;
 
 struct StoredFrame {
   std::string stream_name;
@@ -36,6 +38,23 @@ using FrameSet = std::map<std::string, std::shared_ptr<const StoredFrame>, std::
 
 // The eye, and the point that it looks at.
 using View = std::array<Eigen::Vector3d, 2>;
+
+// Outward from the origin, or from the nearest side that a camera films, as in the pages' navigation.ts.
+Eigen::Vector3d choose_close_up_direction(const SiteLayout& site) {
+  const auto get_direction = [&site](const std::array<float, 3>& position) {
+    return Eigen::Vector3d(site.stage[0] - position[0], 0, site.stage[2] - position[2]);
+  };
+  const Eigen::Vector3d outward =
+      get_direction({}).norm() < kMinDirectionLength ? Eigen::Vector3d(0, 0, -1) : get_direction({}).normalized();
+  std::optional<Eigen::Vector3d> nearest;
+  for (const CameraLayout& camera : site.cameras) {
+    const Eigen::Vector3d direction = get_direction(camera.position);
+    if (direction.norm() >= kMinDirectionLength &&
+        (!nearest || direction.normalized().dot(outward) > nearest->dot(outward)))
+      nearest = direction.normalized();
+  }
+  return nearest && nearest->dot(outward) < kMinCameraCosine ? *nearest : outward;
+}
 
 // For one stage, that is the viewer page's close-up. `sites` has at least the source's first sites.
 View choose_view(const ExportSource& source, const SiteLayouts& sites) {
@@ -57,11 +76,11 @@ View choose_view(const ExportSource& source, const SiteLayouts& sites) {
                                  fmt::join(site_names, ", ")));
   if (stages.isEmpty()) stages.extend(Eigen::Vector3d::Zero());
   const Eigen::Vector3d center = stages.center();
-  const Eigen::Vector3d outward(center.x(), 0, center.z());
-  const bool looks_outward = !options.stage_name.empty() && outward.norm() >= 0.1;
+  const Eigen::Vector3d direction = options.stage_name.empty()
+                                        ? Eigen::Vector3d(0, 0, -1)
+                                        : choose_close_up_direction(sites.at(make_site_id(options.stage_name)));
   const double distance = kCloseUpDistance + (0.75 * stages.diagonal().norm());
-  return {center - (looks_outward ? outward.normalized() : Eigen::Vector3d(0, 0, -1)) * distance +
-              Eigen::Vector3d(0, 1.3 + (0.2 * distance), 0),
+  return {center - direction * distance + Eigen::Vector3d(0, 1.3 + (0.2 * distance), 0),
           center + Eigen::Vector3d(0, 1.15, 0)};
 }
 
@@ -150,12 +169,9 @@ class PictureSequence {
     for (const auto& frame : std::views::values(frames)) {
       try {
         decoder.set_stage(frame->stage, frame->stage_yaw_radians);
-        const viewcast_rgbd_point_cloud cloud =
-            decoder.decode_layers(std::vector<ByteSpan>(frame->layers.begin(), frame->layers.end()));
-        clouds.push_back({{cloud.positions, cloud.positions + (3 * cloud.point_count)},
-                          {cloud.colors, cloud.colors + (3 * cloud.point_count)},
-                          cloud.point_spacing_meters,
-                          Eigen::Vector3f(decoder.get_calibration().position.data())});
+        const viewcast_rgbd_decoded_image image =
+            decoder.decode_image(std::vector<ByteSpan>(frame->layers.begin(), frame->layers.end()));
+        clouds.push_back(make_camera_cloud(image, decoder.get_calibration()));
       } catch (const InputError& error) {
         const std::scoped_lock lock(failures_mutex_);
         failures_.add_failure(frame->stream_name, error.what());

@@ -16,7 +16,9 @@ constexpr float kSurfaceThicknessMeters = 0.04F;
 // Of the points' spacing. The excess over one half closes the holes of a slanted surface.
 constexpr float kRadiusFactor = 0.8F;
 constexpr float kMinRadiusPixels = 0.6F;
-constexpr float kMaxRadiusPixels = 32;
+constexpr float kMaxRadiusPixels = 128;
+// Between two squares of one surface.
+constexpr float kMaxStepRadii = 1.5F;
 constexpr std::array<float, 3> kBackgroundColor{0x76, 0x7c, 0x88};
 constexpr float kGridDarkening = 20;
 constexpr float kGridFadeMeters = 30;
@@ -55,26 +57,47 @@ float PointRenderer::get_grid_coverage(int x, int y) const {
   return coverage > 0 && fade > 0 ? coverage * fade : 0;
 }
 
+PointRenderer::Splat PointRenderer::project_point(const CloudPoint& point,
+                                                  const Eigen::Vector3f& camera_position) const {
+  const Eigen::Vector3f local = rotation_.transpose() * (point.position - position_);
+  const float scale = focal_length_ / -local.z();
+  const float cosine = (point.position - position_).normalized().dot((point.position - camera_position).normalized());
+  return {.x = (static_cast<float>(width_) / 2) + (local.x() * scale),
+          .y = (static_cast<float>(height_) / 2) - (local.y() * scale),
+          .radius = std::clamp(kRadiusFactor * point.spacing_meters * scale, kMinRadiusPixels, kMaxRadiusPixels),
+          .depth = -local.z(),
+          .weight = 1 / ((1.02F - cosine) * (1.02F - cosine)),
+          .color = point.color};
+}
+
+// NaN fails each comparison.
+bool PointRenderer::is_visible(const Splat& splat) const {
+  return splat.depth > kMinDepthMeters && splat.radius > 0 && splat.x > -splat.radius &&
+         splat.x < static_cast<float>(width_) + splat.radius && splat.y > -splat.radius &&
+         splat.y < static_cast<float>(height_) + splat.radius;
+}
+
 void PointRenderer::project_cloud(const CameraCloud& cloud, std::vector<Splat>& splats) const {
-  const auto [width, height] = std::pair<float, float>(width_, height_);
-  for (size_t index = 0; index < cloud.positions.size(); index += 3) {
-    const Eigen::Vector3f point(&cloud.positions[index]);
-    const Eigen::Vector3f local = rotation_.transpose() * (point - position_);
-    const float scale = focal_length_ / -local.z();
-    Splat splat{
-        .x = (width / 2) + (local.x() * scale),
-        .y = (height / 2) - (local.y() * scale),
-        .radius = std::clamp(kRadiusFactor * cloud.point_spacing_meters * scale, kMinRadiusPixels, kMaxRadiusPixels),
-        .depth = -local.z(),
-        .color = &cloud.colors[index]};
-    // NaN fails each comparison.
-    const bool is_visible = splat.depth > kMinDepthMeters && splat.radius > 0 && splat.x > -splat.radius &&
-                            splat.x < width + splat.radius && splat.y > -splat.radius &&
-                            splat.y < height + splat.radius;
-    if (!is_visible) continue;
-    const float cosine = (point - position_).normalized().dot((point - cloud.camera_position).normalized());
-    splat.weight = 1 / ((1.02F - cosine) * (1.02F - cosine));
-    splats.push_back(splat);
+  std::vector<Splat> projections;
+  projections.reserve(cloud.points.size());
+  for (const CloudPoint& point : cloud.points) projections.push_back(project_point(point, cloud.camera_position));
+  std::ranges::copy_if(projections, std::back_inserter(splats),
+                       [this](const Splat& splat) { return is_visible(splat); });
+  for (const auto& [start_index, end_index] : cloud.edges) {
+    const Splat& start = projections[start_index];
+    const Splat& end = projections[end_index];
+    if (!is_visible(start) || !is_visible(end)) continue;
+    const float distance = std::max(std::abs(end.x - start.x), std::abs(end.y - start.y));
+    const int step_count = static_cast<int>(std::ceil(distance / (kMaxStepRadii * std::min(start.radius, end.radius))));
+    for (int step = 1; step < step_count; ++step) {
+      const float share = static_cast<float>(step) / static_cast<float>(step_count);
+      splats.push_back({.x = std::lerp(start.x, end.x, share),
+                        .y = std::lerp(start.y, end.y, share),
+                        .radius = std::lerp(start.radius, end.radius, share),
+                        .depth = std::lerp(start.depth, end.depth, share),
+                        .weight = start.weight,
+                        .color = start.color + (end.color - start.color) * share});
+    }
   }
 }
 

@@ -1,7 +1,10 @@
 // Draws cameras' point clouds over a floor grid, with the viewer page's projection and background.
 //
-// Each point is a square that just covers its neighbours. A first pass finds the nearest depth of each pixel. A second
-// blends all points close to that depth, and a camera weighs more the nearer it is to the line of sight.
+// Each point is a square that just covers its neighbours, as its camera sees them. Seen from the side, the
+// neighbours on a slanted surface lie further apart, and more squares fill the line between them.
+//
+// A first pass finds the nearest depth of each pixel. A second blends all points close to that depth, and a camera
+// weighs more the nearer it is to the line of sight.
 #pragma once
 
 #include <Eigen/Geometry>
@@ -9,14 +12,9 @@
 #include <string>
 #include <vector>
 
-namespace viewcast::recording {
+#include "tools/recording/camera_cloud.h"
 
-struct CameraCloud {
-  std::vector<float> positions;  // x, y and z of each point, in the shared space.
-  std::vector<uint8_t> colors;   // Red, green and blue.
-  float point_spacing_meters = 0;
-  Eigen::Vector3f camera_position = Eigen::Vector3f::Zero();
-};
+namespace viewcast::recording {
 
 class PointRenderer {
  public:
@@ -32,9 +30,11 @@ class PointRenderer {
     float radius = 0;
     float depth = 0;
     float weight = 0;
-    const uint8_t* color = nullptr;
+    Eigen::Vector3f color;
   };
 
+  [[nodiscard]] Splat project_point(const CloudPoint& point, const Eigen::Vector3f& camera_position) const;
+  [[nodiscard]] bool is_visible(const Splat& splat) const;
   void project_cloud(const CameraCloud& cloud, std::vector<Splat>& splats) const;
   void visit_pixels(const Splat& splat, const auto& visit_pixel) const;
   [[nodiscard]] float get_grid_coverage(int x, int y) const;
