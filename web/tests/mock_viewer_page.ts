@@ -46,6 +46,9 @@ function installMocks(): void {
         Object.assign(this.received, request);
       }
     },
+    WebSocket: class {
+      close() {}
+    },
     AudioContext: class {
       state = "suspended";
       onstatechange?: () => void;
@@ -101,9 +104,10 @@ export async function loadPage(query: string): Promise<void> {
   await page.goto(`http://gateway.invalid/index.html${query}`);
 }
 
-export async function setStatus(sites: SiteLayout[], tracks: TrackInfo[] = []): Promise<void> {
+/** With `hasGateways`, the page may publish. */
+export async function setStatus(sites: SiteLayout[], tracks: TrackInfo[] = [], hasGateways = false): Promise<void> {
   const gateways = [{ index: 0, url: "", isActive: true }];
-  const status: Partial<ViewerStatus> = { siteName: "nyc", deadlineMs: 300, gateways, siteUrls: [] };
+  const status: Partial<ViewerStatus> = { siteName: "nyc", deadlineMs: 300, hasGateways, gateways, siteUrls: [] };
   await page.evaluate((report) => (mocks.status = report), { sites, tracks, status } as WorkerReport);
   await page.locator("#sites button").nth(sites.length).waitFor({ state: "attached" });
 }

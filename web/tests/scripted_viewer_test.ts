@@ -171,7 +171,7 @@ void describe("the viewer page with mock workers", () => {
     await page.evaluate(() => mocks.status && "status" in mocks.status && mocks.status.status.gateways.pop());
     await page.getByText("no active gateway").waitFor();
     assert.doesNotMatch(await page.locator("#statistics").innerText(), /verified/);
-    await page.getByText("No access: 48 browser sessions are open").waitFor();
+    await page.getByText("The last answer was: 48 browser sessions are open. This page keeps trying.").waitFor();
   });
 
   void test("the notice of a problem that has returned outlasts its pauses, and Details counts no instants", async () => {

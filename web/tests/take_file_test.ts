@@ -53,15 +53,27 @@ void test("the take page", async (context) => {
     await waitForText("viewcast take merge");
   });
 
-  await context.test("lists and marks the damage that it has reached, with a remedy", async () => {
+  await context.test("lists and marks damage without being played there, with a remedy", async () => {
     const content = await makeTake();
     content.write("x", content.indexOf("second 6"));
     await openFile("damaged.mcap", content);
-    await waitForText("This take is complete.");
+    await waitForText("Parts of this file cannot be read:");
     await page.getByLabel("Position").fill("6.5");
     await waitForText(/it is damaged\. "viewcast take merge/);
-    await waitForText("Parts of this file cannot be read:");
     assert.equal(await page.locator("#marks .bad").getAttribute("title"), "this file: unreadable from 6 to 7 s");
+  });
+
+  await context.test("loops at the take's end, and Space presses a focused button", async () => {
+    await openFile("take.mcap", await makeTake());
+    await page.getByLabel("Position").fill("10");
+    await page.getByRole("button", { name: "Loop from here" }).click();
+    await waitForText("--start-s 9.80 --duration-s 0.20");
+    await page.getByRole("button", { name: "Loop", exact: true }).focus();
+    await page.keyboard.press("Space");
+    await page.getByRole("button", { name: "Loop", exact: true, pressed: false }).waitFor();
+    await page.getByRole("button", { name: "Loop", exact: true }).click();
+    await page.keyboard.press("Space");
+    await page.getByRole("button", { name: "Pause" }).waitFor();
   });
 
   await context.test("has the tour's pose, the speed and the muted tracks in its command", async () => {

@@ -115,18 +115,27 @@ class TakePage {
     const streamCount = (getElement("stream-count") as HTMLInputElement).valueAsNumber;
     const step = take.playback.isPlaying ? Math.round((2 * timeSeconds) / periodSeconds) : timeSeconds;
     const requestKey = [step, streamCount, ...ranking].join();
-    if (requestKey === take.requestKey) return;
+    if (requestKey === take.requestKey) return this.#checkNextSecond(take);
     Object.assign(take, { requestKey, isRequestPending: true });
     const picture = await take.reader
       .call("readPicture", { timeSeconds, ranking, streamCount })
       .catch((error: unknown): TakePicture => {
-        take.panel.markUnreadableSecond(Math.floor(timeSeconds + periodSeconds / 2));
+        take.panel.recordSecond(Math.floor(timeSeconds + periodSeconds / 2), false);
         return { images: new Map(), problem: `The file cannot be read here: ${getErrorMessage(error)}` };
       });
     take.isRequestPending = false;
     if (take !== this.#take) return;
     this.#imageTimeSeconds = timeSeconds;
     this.#showPicture(picture);
+  }
+
+  // During playback, the worker's time belongs to the picture and the sound.
+  async #checkNextSecond(take: OpenTake): Promise<void> {
+    const second = take.panel.verdict.getUncheckedSecond();
+    if (second === undefined || take.playback.isPlaying) return;
+    take.isRequestPending = true;
+    take.panel.recordSecond(second, await take.reader.call("isSegmentReadable", second));
+    take.isRequestPending = false;
   }
 
   #showPicture({ images, problem }: TakePicture): void {
@@ -154,6 +163,10 @@ try {
     openFirstFile(fileInput.files);
     fileInput.value = ""; // So that the same file can be chosen again.
   };
+  // Space presses a focused button. After a click with the pointer, it plays and pauses instead.
+  addEventListener("click", ({ target, detail }) => {
+    if (detail > 0 && target instanceof HTMLButtonElement) target.blur();
+  });
   addEventListener("dragover", (event) => event.preventDefault());
   addEventListener("drop", (event) => {
     event.preventDefault();

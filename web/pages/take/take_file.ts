@@ -3,6 +3,7 @@
 import { McapIndexedReader, Opcode, type McapTypes } from "@mcap/core";
 import type { SiteLayout } from "viewcast";
 import { getErrorMessage } from "../dom.js";
+import { REMEDY } from "./take_verdict.js";
 
 export interface TakeGap {
   kind: string;
@@ -61,7 +62,6 @@ const TRAILER_SIZE = 37;
 const MAX_CACHED_SEGMENT_COUNT = 6;
 const DEFAULT_PERIOD_US = 33_333;
 const MAX_JOIN_SECONDS = 3;
-const REMEDY = `"viewcast take merge FILE --output NEW.mcap" writes a copy of what is intact.`;
 const MAGIC = "\x89MCAP0\r\n";
 
 class IndexSizeError extends RangeError {}
@@ -178,6 +178,14 @@ export class TakeFile {
     for (const oldIndex of [...this.#segments.keys()].slice(0, -MAX_CACHED_SEGMENT_COUNT))
       this.#segments.delete(oldIndex);
     return segment;
+  }
+
+  /** Reads a segment without caching it. */
+  async isSegmentReadable(index: number): Promise<boolean> {
+    return this.#loadSegment(index).then(
+      () => true,
+      () => false,
+    );
   }
 
   #toSeconds(timeNs: bigint): number {

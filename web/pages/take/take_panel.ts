@@ -4,8 +4,9 @@ import { getParameter } from "../viewer/address.js";
 import type { Navigation } from "../viewer/navigation.js";
 import { formatPose } from "../viewer/pose.js";
 import type { Playback } from "./playback.js";
-import type { TakeGap, TakeSummary } from "./take_file.js";
+import type { TakeSummary } from "./take_file.js";
 import type { TakeSound } from "./take_sound.js";
+import { TakeVerdict } from "./take_verdict.js";
 
 const MIN_LOOP_SECONDS = 0.2;
 const SKIP_SECONDS = 5;
@@ -30,12 +31,6 @@ function formatExportCommand(fileName: string, options: string[]): string {
   return ["viewcast export", quoteForShell(path), quoteForShell(outputPath), ...options].join(" ");
 }
 
-function describeVerdict({ report }: TakeSummary): string {
-  if (!report?.takeName) return "This file is not a merged take, so its losses are unknown.";
-  if (!report.isComplete) return "This take is incomplete:";
-  return report.gaps.length > 0 ? "This take is complete, apart from what was off the air:" : "This take is complete.";
-}
-
 export function clearPanel(): void {
   document.body.onkeydown = null;
   (getElement("transport") as HTMLFieldSetElement).disabled = true;
@@ -46,8 +41,7 @@ export function clearPanel(): void {
 export class TakePanel {
   readonly #loopMark = createElement("span", { class: "good" });
   readonly #mutedTracks = new Set<string>();
-  /** By second. Damage shows only when its chunk is read. */
-  readonly #unreadableGaps = new Map<number, TakeGap>();
+  readonly verdict: TakeVerdict;
 
   constructor(
     private readonly fileName: string,
@@ -56,6 +50,7 @@ export class TakePanel {
     sound: TakeSound,
     private readonly navigation: Navigation,
   ) {
+    this.verdict = new TakeVerdict(summary);
     (getElement("transport") as HTMLFieldSetElement).disabled = false;
     positionInput.max = String(summary.durationSeconds);
     positionInput.oninput = () => playback.seek(positionInput.valueAsNumber);
@@ -94,17 +89,15 @@ export class TakePanel {
     setText(getElement("time"), `${formatTime(positionSeconds)} / ${formatTime(this.summary.durationSeconds)}`);
     setText(getElement("play"), isPlaying ? "Pause" : "Play");
     getElement("loop").ariaPressed = String(isLooping);
+    setText(getElement("verdict"), this.verdict.describeTake());
     this.#loopMark.hidden = !isLooping;
     this.#placeMark(this.#loopMark, loop.startSeconds, loop.endSeconds);
     setText(getElement("export-command"), formatExportCommand(this.fileName, this.#listExportOptions()));
   }
 
-  markUnreadableSecond(startSeconds: number): void {
-    if (this.#unreadableGaps.has(startSeconds)) return;
-    const endSeconds = startSeconds + 1;
-    const text = `this file: unreadable from ${startSeconds} to ${endSeconds} s`;
-    this.#unreadableGaps.set(startSeconds, { kind: "lost", startSeconds, endSeconds, text });
-    this.#showReport();
+  recordSecond(second: number, isReadable: boolean): void {
+    this.verdict.recordSecond(second, isReadable);
+    if (!isReadable) this.#showReport();
   }
 
   #listExportOptions(): string[] {
@@ -131,7 +124,8 @@ export class TakePanel {
   }
 
   // An end that does not follow the start stands for the end of the take.
-  #setLoop(startSeconds: number, endSeconds: number): void {
+  #setLoop(requestedStartSeconds: number, endSeconds: number): void {
+    const startSeconds = Math.max(Math.min(requestedStartSeconds, this.summary.durationSeconds - MIN_LOOP_SECONDS), 0);
     const isValid = endSeconds >= startSeconds + MIN_LOOP_SECONDS;
     Object.assign(this.playback.loop, {
       startSeconds,
@@ -146,16 +140,14 @@ export class TakePanel {
     const frameCount = { ",": -1, ".": 1 }[event.key];
     const skipCount = event.target === positionInput ? { ArrowLeft: -1, ArrowRight: 1 }[event.key] : undefined;
     if (event.ctrlKey || event.metaKey || event.altKey) return;
-    if (event.target === speedSelect) {
-      event.stopPropagation();
-      return;
-    }
+    if (event.target === speedSelect) return;
+    const isForControl = event.target instanceof Element && event.target.matches("button, [type=checkbox]");
     if (frameCount) {
       playback.pause();
       playback.seek(playback.positionSeconds + frameCount * summary.periodSeconds);
     } else if (skipCount) {
       playback.seek(playback.positionSeconds + skipCount * SKIP_SECONDS);
-    } else if (event.key === " " && !(event.target instanceof HTMLInputElement && event.target.type === "checkbox")) {
+    } else if (event.key === " " && !isForControl) {
       this.#togglePlayback();
     } else {
       return;
@@ -172,14 +164,10 @@ export class TakePanel {
   }
 
   #showReport(): void {
-    const { takeName = "", gaps: takeGaps = [], notes = [] } = this.summary.report ?? {};
-    const gaps = [...takeGaps, ...this.#unreadableGaps.values()];
+    const { takeName = "", notes = [] } = this.summary.report ?? {};
+    const gaps = this.verdict.listGaps();
     const getClass = (kind: string) => (kind === "withheld" ? "off-air" : "bad");
     setText(getElement("take-name"), takeName || this.fileName);
-    setText(
-      getElement("verdict"),
-      this.#unreadableGaps.size > 0 ? "Parts of this file cannot be read:" : describeVerdict(this.summary),
-    );
     getElement("gaps").replaceChildren(
       ...gaps.map(({ kind, text }) => createElement("li", { class: getClass(kind) }, text)),
     );

@@ -23,6 +23,7 @@ export interface TakeCalls {
   /** At most one call may be pending. */
   readPicture(request: PictureRequest): Promise<TakePicture>;
   readAudio(segmentIndex: number): Promise<TakeItem[]>;
+  isSegmentReadable(segmentIndex: number): Promise<boolean>;
 }
 
 // A frame stays in the picture for this long unless another replaces it, as in an exported video.
@@ -88,6 +89,7 @@ function serveReader(readerPort: MessagePort): void {
       return opened.summary;
     },
     readPicture: (request) => readPicture(opened, request),
+    isSegmentReadable: (segmentIndex) => opened.take.isSegmentReadable(segmentIndex),
     async readAudio(segmentIndex) {
       const items = await opened.take.readSegment(segmentIndex);
       // A copy, since a message would otherwise carry the whole chunk that the payload is a view of.

@@ -1,11 +1,14 @@
 // Finds out why the page is not connected. A failed WebSocket does not give the status of its handshake, so this makes
 // the same request without the upgrade.
-import { isGuestToken, loadToken, makeAuthorizationHeaders, readGuestExpiry } from "../token.js";
+import { loadToken, makeAuthorizationHeaders, readTokenExpiry } from "../token.js";
 
 export const ACCESS_CHECK_INTERVAL_MS = 2000;
 const EXPIRY_WARNING_MS = 10 * 60_000;
 // What a proxy answers when its gateway is down.
 const BAD_GATEWAY_STATUSES = [502, 504];
+// These refuse a valid token for the time being.
+const TEMPORARY_STATUSES = [429, 503];
+const UTC_TIME_PATTERN = /\d{4}-\d\d-\d\dT[\d:]{8}Z/g;
 
 export type Access = { state: "accepted" | "unreachable" } | { state: "rejected"; text: string };
 
@@ -16,20 +19,25 @@ function describeExpiredLink(expiry: Date): string {
 
 /** This device's clock decides only while no gateway serves the page. */
 export function describeExpiry(isConnected: boolean): string | undefined {
-  const expiry = readGuestExpiry(loadToken());
-  if (!expiry || expiry.getTime() - Date.now() > EXPIRY_WARNING_MS) return undefined;
+  const expiry = readTokenExpiry(loadToken());
+  if (!expiry || !(expiry.getTime() - Date.now() <= EXPIRY_WARNING_MS)) return undefined;
   if (!isConnected) return expiry.getTime() <= Date.now() ? describeExpiredLink(expiry) : undefined;
   return `This link expires at ${expiry.toLocaleTimeString()}. Ask the studio for a new one.`;
 }
 
 async function describeRejection(response: Response): Promise<string> {
   const [token, text] = [loadToken(), (await response.text()).trim()];
-  const expiry = readGuestExpiry(token);
-  if (response.headers.get("Content-Type")?.includes("html"))
-    return `No access: a proxy answers with status ${response.status}. Reload the page.`;
+  const expiry = readTokenExpiry(token);
+  const isProxy = response.headers.get("Content-Type")?.includes("html");
+  const cause = isProxy ? `a proxy answers with status ${response.status}` : text;
+  // A full server spaces the attempts, so the answer may be half a minute old.
+  if (TEMPORARY_STATUSES.includes(response.status))
+    return `Waiting to enter. The last answer was: ${cause}. This page keeps trying.`;
+  if (isProxy) return `No access: ${cause}. Reload the page.`;
   if (response.status === 401 && !token)
     return 'No access: open the whole link, which ends in "#token=" and the token.';
-  return expiry && isGuestToken(token) && text.includes("expired") ? describeExpiredLink(expiry) : `No access: ${text}`;
+  if (expiry && text.includes("expired")) return describeExpiredLink(expiry);
+  return `No access: ${text.replace(UTC_TIME_PATTERN, (time) => new Date(time).toLocaleString())}`;
 }
 
 export async function checkAccess(): Promise<Access> {
@@ -41,7 +49,7 @@ export async function checkAccess(): Promise<Access> {
     });
     if (response.type === "opaqueredirect")
       return { state: "rejected", text: "No access: a proxy asks you to sign in. Reload the page." };
-    if ([401, 403, 503].includes(response.status))
+    if ([401, 403, ...TEMPORARY_STATUSES].includes(response.status))
       return { state: "rejected", text: await describeRejection(response) };
     return { state: BAD_GATEWAY_STATUSES.includes(response.status) ? "unreachable" : "accepted" };
   } catch {

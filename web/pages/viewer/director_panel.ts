@@ -66,7 +66,10 @@ export class DirectorPanel {
   #describeStatus(): string {
     if (performance.now() < this.#error.timeMs + ERROR_DURATION_MS) return this.#error.text;
     const name = this.#siteName;
-    return publisher.isOffAir ? `${name} is off the air, so only ${name} gets what you send.` : "";
+    if (publisher.isOffAir) return `${name} is off the air, so only ${name} gets what you send.`;
+    const leaderName = this.view.getLeaderSiteName() ?? name;
+    const isIgnored = isPressed(this.#leadButton) && leaderName.toLowerCase() !== name.toLowerCase();
+    return isIgnored ? `The walls follow a page at ${leaderName}, which started first.` : "";
   }
 
   #showError(prefix: string, error: unknown): void {

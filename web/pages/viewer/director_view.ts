@@ -4,6 +4,7 @@
 import * as THREE from "three";
 import type { TrackInfo, TrackMessage } from "viewcast";
 import type { Pose } from "./pose.js";
+import { getSiteName } from "./shown_images.js";
 
 export const VIEW_TRACK_NAME = "page-view";
 
@@ -73,6 +74,12 @@ export class DirectorView extends THREE.Group {
   receiveMessage({ track, payload }: TrackMessage): void {
     if (!track.endsWith(`/${VIEW_TRACK_NAME}`)) return;
     this.#states.set(track, { ...parseDirectorState(payload), timeMs: performance.now() });
+  }
+
+  /** The site whose pose the wall displays follow. */
+  getLeaderSiteName(): string | undefined {
+    const track = [...this.#states].find(([, { pose }]) => pose)?.[0];
+    return track && getSiteName(track);
   }
 
   /** Moves the pointer, and returns the pose to follow. */

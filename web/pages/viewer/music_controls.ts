@@ -1,14 +1,11 @@
 // The buttons that command the music player. Each sends an OSC message on the site's track page-music.
 import { createElement, getErrorMessage, setText } from "../dom.js";
+import { CommandFeedback } from "./command_feedback.js";
 import type { MusicStatus } from "./music_message.js";
 import { publisher } from "./page_publisher.js";
 
 const TRACK_NAME = "page-music";
-// Beyond the longest lead and route. Decoding a long piece can take longer.
-const ANSWER_TIMEOUT_MS = 5000;
 const MAX_PIECE_COUNT = 400;
-const NO_ANSWER_TEXT =
-  "The player has not answered yet. It needs --viewer-credential, and this site must be on the air.";
 
 // Each OSC string ends with 1 to 4 zeros, at a multiple of 4 bytes.
 function encodeCommand(name: string, values: string[]): Uint8Array {
@@ -31,43 +28,41 @@ export class MusicControls {
     this.#createField("Tempo", "tempo"),
     this.#message,
   );
-  #status: MusicStatus | undefined;
-  /** The command that the player's status does not show yet. */
-  #pending: { revision: number | undefined; timeMs: number } | undefined;
-  #publishError = "";
+  readonly #feedback = new CommandFeedback();
 
   constructor() {
     this.#pieceSelect.onchange = () => this.#sendCommand("load", this.#pieceSelect.value);
   }
 
   updateControls(status: MusicStatus | undefined): void {
-    this.#status = status;
     this.element.hidden = !publisher.isAuthorized || !status;
     if (this.element.hidden || !status) return;
     publisher.openTrack(TRACK_NAME);
-    if (this.#pending?.revision !== status.revision) this.#pending = undefined;
-    const isOverdue = this.#pending !== undefined && performance.now() > this.#pending.timeMs + ANSWER_TIMEOUT_MS;
-    setText(this.#message, this.#publishError || (isOverdue ? NO_ANSWER_TEXT : status.error));
+    setText(this.#message, this.#feedback.updateStatus(status, performance.now()));
     // An assignment would reset the highlighted entry of an open menu.
-    if (!this.#pending && this.#pieceSelect.selectedIndex !== status.piece_number - 1)
+    if (!this.#feedback.isPending() && this.#pieceSelect.selectedIndex !== status.piece_number - 1)
       this.#pieceSelect.selectedIndex = status.piece_number - 1;
   }
 
-  /** Each status names one piece of the player's list. */
-  addPiece({ piece_count, listed_piece }: MusicStatus): void {
+  /** Each status names the loaded piece, and one more of the player's list. */
+  addPiece({ piece, piece_number, piece_count, listed_piece }: MusicStatus): void {
     const select = this.#pieceSelect;
     const count = Math.min(piece_count, MAX_PIECE_COUNT);
     if (select.length > count) select.length = count;
-    while (select.length < count) select.add(new Option(String(select.length + 1)));
+    while (select.length < count) {
+      const number = String(select.length + 1);
+      select.add(new Option(`Piece ${number} (its name follows)`, number));
+    }
+    const loadedOption = select.item(piece_number - 1);
+    if (loadedOption?.value === String(piece_number) && loadedOption.text !== piece) loadedOption.text = piece;
     const option = listed_piece && select.item(listed_piece.number - 1);
     if (option && option.value !== listed_piece.name) option.text = option.value = listed_piece.name;
   }
 
   #sendCommand(name: string, ...values: string[]): void {
-    this.#pending = { revision: this.#status?.revision, timeMs: performance.now() };
-    this.#publishError = "";
+    this.#feedback.recordCommand(name, performance.now());
     publisher.publishMessage(TRACK_NAME, encodeCommand(name, values)).catch((error: unknown) => {
-      this.#publishError = `The command was not sent: ${getErrorMessage(error)}.`;
+      this.#feedback.recordError(`The command was not sent: ${getErrorMessage(error)}.`, performance.now());
     });
   }
 

@@ -10,6 +10,7 @@ export interface MusicStatus {
   position_s: number;
   duration_s: number;
   error: string;
+  error_count: number;
   beats_per_minute?: number;
   beats_per_bar?: number;
 }

@@ -1,4 +1,5 @@
 // Shows the piece and its position, the choice of what to hold, and the controls.
+import type { TrackInfo } from "viewcast";
 import { createElement, getElement, setText } from "../dom.js";
 import { getParameter, setParameters } from "./address.js";
 import { MusicControls } from "./music_controls.js";
@@ -24,8 +25,17 @@ function describeMusic(status: MusicStatus, holdMode: HoldMode): string {
   if (!status.piece) return "No piece is loaded.";
   const state = status.state === "counting_in" ? "counting in" : status.state;
   const lacksTempo = (holdMode === "beat" || holdMode === "bar") && !status.beats_per_minute;
+  const tempo = status.beats_per_minute
+    ? `, ${status.beats_per_minute} beats a minute, ${status.beats_per_bar} a bar`
+    : "";
   const remark = lacksTempo ? " Nothing is held, because the piece has no tempo." : "";
-  return `${status.piece}: ${state} at ${formatPosition(status.position_s)} of ${formatPosition(status.duration_s)}.${remark}`;
+  return `${status.piece}: ${state} at ${formatPosition(status.position_s)} of ${formatPosition(status.duration_s)}${tempo}.${remark}`;
+}
+
+// For a player whose status has stopped. `track` is undefined once it has left the list.
+function describeSilentPlayer(track: TrackInfo | undefined): string {
+  if (!track) return "The music player has stopped, or its site is disconnected.";
+  return track.state === "off_air" ? "The music player's site is off the air." : "The music player does not answer.";
 }
 
 export class MusicPanel {
@@ -46,6 +56,8 @@ export class MusicPanel {
   #status: MusicStatus | undefined;
   #statusTimeMs = -Infinity;
   #isAudience = false;
+  /** Since when the page has been subscribed to the player's status. */
+  #subscriptionTimeMs: number | undefined;
 
   constructor() {
     this.#holdSelect.onchange = () => setParameters({ hold: this.#holdSelect.value });
@@ -74,13 +86,19 @@ export class MusicPanel {
     );
   }
 
-  updatePanel(hasMusicTrack: boolean, isAudience: boolean): void {
+  updatePanel(track: TrackInfo | undefined, isAudience: boolean): void {
     this.#isAudience = isAudience;
-    const status = this.getStatus();
-    // Spectators get no choice that they would have to understand.
-    this.#element.hidden = !hasMusicTrack || (isAudience && !this.needsStatus());
+    const isOnAir = track !== undefined && track.state !== "off_air";
+    const status = isOnAir ? this.getStatus() : undefined;
+    const timeMs = performance.now();
+    this.#subscriptionTimeMs = isOnAir && this.needsStatus() ? (this.#subscriptionTimeMs ?? timeMs) : undefined;
+    const isOverdue = timeMs > (this.#subscriptionTimeMs ?? Infinity) + 2 * STATUS_TIMEOUT_MS;
+    // A row that has been shown stays, and says what has become of the player. Spectators get no choice that they
+    // would have to understand.
+    this.#element.hidden = (this.#element.hidden && !isOnAir) || (isAudience && !this.needsStatus());
     this.#holdSelect.value = this.getHoldMode();
     this.#controls.updateControls(status);
-    setText(this.#text, status ? describeMusic(status, this.getHoldMode()) : "");
+    const silenceText = !isOnAir || isOverdue ? describeSilentPlayer(track) : "";
+    setText(this.#text, status ? describeMusic(status, this.getHoldMode()) : silenceText);
   }
 }

@@ -2,17 +2,22 @@
 // keys. The address holds the chosen stage or pose.
 import * as THREE from "three";
 import { OrbitControls } from "three/addons/controls/OrbitControls.js";
-import type { SiteLayout } from "viewcast";
+import type { Position, SiteLayout } from "viewcast";
 import { createElement, getElement } from "../dom.js";
 import { getParameter, setParameters } from "./address.js";
 import { applyKey, formatPose, ORBIT_LIMITS, parsePose, reflectPose, type Pose } from "./pose.js";
 
 const TOUR_RADIANS_PER_SECOND = 0.05;
 const FLIGHT_TIME_CONSTANT_SECONDS = 0.3;
+const TOUR_START_RADIANS = -Math.PI / 2;
+const TOUR_STOP_SECONDS = 10;
 const MIN_RING_STAGE_COUNT = 5;
 const CLOSE_UP_DISTANCE = 4;
 // A dancer reaches this far from the centre of a stage.
 const DANCE_RADIUS = 2.3;
+// A camera that is over 60 degrees from the line of sight shows its dancer as a thin shell. export_video.cpp agrees.
+const MIN_CAMERA_COSINE = 0.49;
+const MIN_DIRECTION_LENGTH = 0.1;
 const DAMPING_TIME_CONSTANT_SECONDS = 0.15;
 const MIN_EYE_HEIGHT = 0.2;
 // Safari rejects more than 100 changes of the address in 30 s.
@@ -23,7 +28,8 @@ export class Navigation {
   readonly #center = new THREE.Vector3();
   #radius = 0;
   #isRing = false;
-  #tourAngle = -Math.PI / 2;
+  #tourAngle = TOUR_START_RADIANS;
+  #tourSeconds = 0;
   #sites: SiteLayout[] = [];
   /** Undefined while the user drags, and afterwards. */
   #destination: "tour" | { siteName: string } | Pose | undefined;
@@ -37,7 +43,7 @@ export class Navigation {
   constructor(
     private readonly camera: THREE.PerspectiveCamera,
     inputElement: HTMLElement,
-    acceptsInput: boolean,
+    private readonly acceptsInput: boolean,
   ) {
     const [poseText, siteName] = [getParameter("view"), getParameter("stage")];
     this.#destination = poseText ? parsePose(poseText) : siteName ? { siteName } : "tour";
@@ -53,7 +59,10 @@ export class Navigation {
     getElement("help").hidden = false;
     this.#controls.addEventListener("start", () => this.#steerTo(undefined));
     addEventListener("keydown", (event) => this.#handleKey(event));
-    setInterval(() => this.#saveAddress(), ADDRESS_INTERVAL_MS);
+    setInterval(() => {
+      this.#saveAddress();
+      this.#markDestination();
+    }, ADDRESS_INTERVAL_MS);
   }
 
   /** The name of the chosen stage, if no site has it. */
@@ -91,7 +100,7 @@ export class Navigation {
     this.#controls.target.x *= -1;
   }
 
-  setLayout(sites: SiteLayout[]): void {
+  setLayout(sites: SiteLayout[], ownSiteName = ""): void {
     const wasRing = this.#isRing;
     this.#sites = sites;
     const stages = sites.map((site) => new THREE.Vector3(...site.stage));
@@ -103,16 +112,20 @@ export class Navigation {
     if (toFirstStage && this.#isRing && !wasRing) this.#tourAngle = Math.atan2(toFirstStage.z, toFirstStage.x);
     getElement("sites").replaceChildren(
       this.#createButton("Tour", "tour"),
-      ...sites.map((site) => this.#createButton(site.name, { siteName: site.name })),
+      ...sites.map((site) => this.#createButton(site.name, { siteName: site.name }, site.name === ownSiteName)),
     );
+    this.#markDestination();
   }
 
   advance(elapsedSeconds: number): void {
     this.#tourAngle += TOUR_RADIANS_PER_SECOND * elapsedSeconds;
+    if (this.#sites.length > 0) this.#tourSeconds += elapsedSeconds;
     const destination = this.leaderPose ? this.#mirrorPose(this.leaderPose) : this.#getDestinationPose();
     if (destination) {
-      const blend = this.#isFirstPose ? 1 : 1 - Math.exp(-elapsedSeconds / FLIGHT_TIME_CONSTANT_SECONDS);
-      this.#isFirstPose = false;
+      const isStageAbsent = !this.leaderPose && this.getUnknownStageName() !== undefined;
+      const blend =
+        this.#isFirstPose || isStageAbsent ? 1 : 1 - Math.exp(-elapsedSeconds / FLIGHT_TIME_CONSTANT_SECONDS);
+      this.#isFirstPose = isStageAbsent;
       this.camera.position.lerp(destination.position, blend);
       this.#controls.target.lerp(destination.target, blend);
     }
@@ -145,7 +158,12 @@ export class Navigation {
     if (this.#destination === "tour") return this.#getTourPose();
     if (!this.#destination || "position" in this.#destination) return this.#destination;
     const site = this.#findSite(this.#destination.siteName);
-    return site && this.#getCloseUpPose(site);
+    if (site) return this.#getCloseUpPose(site);
+    if (this.acceptsInput) return this.#getOverviewPose(TOUR_START_RADIANS);
+    // A wall display must not pass off another studio's dancer as the absent one's, so it faces away from all stages.
+    const direction = new THREE.Vector3(0, 0, -1);
+    const floorPoint = this.#center.clone().addScaledVector(direction, this.#radius + 3 * CLOSE_UP_DISTANCE);
+    return this.#getPoseFacing(floorPoint, direction, CLOSE_UP_DISTANCE);
   }
 
   // The pose to which keys are taking the camera, or else its present one.
@@ -157,6 +175,7 @@ export class Navigation {
   #handleKey(event: KeyboardEvent): void {
     const isForSlider = event.target === getElement("stream-count") && event.key.startsWith("Arrow");
     if (event.ctrlKey || event.metaKey || event.altKey || isForSlider) return;
+    if (event.target instanceof HTMLSelectElement) return;
     const pose = applyKey(this.#getSteeredPose(), event.key);
     if (!pose) return;
     event.preventDefault();
@@ -178,16 +197,33 @@ export class Navigation {
     });
   }
 
-  #createButton(label: string, destination: "tour" | { siteName: string }): HTMLElement {
-    const button = createElement("button", {}, label);
-    button.onclick = () => (this.#destination = destination);
+  #createButton(label: string, destination: "tour" | { siteName: string }, isOwnSite = false): HTMLElement {
+    const button = createElement("button", isOwnSite ? { class: "own-site", title: "Your studio" } : {}, label);
+    button.onclick = () => {
+      this.#destination = destination;
+      this.#markDestination();
+    };
     return button;
   }
 
-  // Circles a few stages from outside. In a ring it looks outward across the centre, from where the neighbouring stages
-  // are about equally far.
+  #markDestination(): void {
+    const site = this.#findSite(this.#getStageName() ?? "");
+    const states = [this.#destination === "tour", ...this.#sites.map((other) => other === site)];
+    for (const [index, button] of [...getElement("sites").children].entries())
+      button.ariaPressed = String(states[index]);
+  }
+
+  // An upright picture of stages that lie apart would have tiny dancers, so there the tour visits one after another.
   #getTourPose(): Pose {
-    const direction = new THREE.Vector3(Math.cos(this.#tourAngle), 0, Math.sin(this.#tourAngle));
+    const site = this.#sites[Math.floor(this.#tourSeconds / TOUR_STOP_SECONDS) % this.#sites.length];
+    const visitsStages = this.camera.aspect < 1 && this.#radius > DANCE_RADIUS;
+    return site && visitsStages ? this.#getCloseUpPose(site) : this.#getOverviewPose(this.#tourAngle);
+  }
+
+  // Shows a few stages from outside. In a ring it looks outward across the centre, from where the neighbouring stages
+  // are about equally far.
+  #getOverviewPose(angleRadians: number): Pose {
+    const direction = new THREE.Vector3(Math.cos(angleRadians), 0, Math.sin(angleRadians));
     if (!this.#isRing)
       return this.#getPoseFacing(this.#center, direction, this.#getCloseUpDistance() + 1.45 * this.#radius);
     return this.#getPoseFacing(
@@ -197,15 +233,25 @@ export class Navigation {
     );
   }
 
-  // It looks outward from the origin. It depends on no other site, so a wall keeps its view when sites join.
+  // It looks outward from the origin, or from the nearest side that a camera films. It depends on no other site, so a
+  // wall keeps its view when sites join.
   #getCloseUpPose(site: SiteLayout): Pose {
     const stage = new THREE.Vector3(...site.stage);
-    const direction = stage.clone().setY(0);
-    return this.#getPoseFacing(
-      stage,
-      direction.length() < 0.1 ? new THREE.Vector3(0, 0, -1) : direction.normalize(),
-      this.#getCloseUpDistance(),
-    );
+    const toStage = (position: Position) =>
+      stage
+        .clone()
+        .sub(new THREE.Vector3(...position))
+        .setY(0);
+    const outward = toStage([0, 0, 0]);
+    if (outward.length() < MIN_DIRECTION_LENGTH) outward.set(0, 0, -1);
+    outward.normalize();
+    const [nearest = outward] = site.cameras
+      .map(({ position }) => toStage(position))
+      .filter((direction) => direction.length() >= MIN_DIRECTION_LENGTH)
+      .map((direction) => direction.normalize())
+      .sort((left, right) => right.dot(outward) - left.dot(outward));
+    const direction = nearest.dot(outward) >= MIN_CAMERA_COSINE ? outward : nearest;
+    return this.#getPoseFacing(stage, direction, this.#getCloseUpDistance());
   }
 
   // An upright phone's picture is narrow, so it steps back until the stage's width fits.

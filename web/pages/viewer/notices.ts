@@ -2,6 +2,7 @@
 // detail.
 import type { RefusalCause, RefusalReason, SiteLayout } from "viewcast";
 import { getElement, setText } from "../dom.js";
+import { loadToken, readTicketClaims } from "../token.js";
 import { isSiteHidden } from "./studio_filter.js";
 import type { PlacedImage } from "./surface_layer.js";
 import type { ViewState } from "./view_state.js";
@@ -22,30 +23,56 @@ const CAUSE_TEXTS: Partial<Record<RefusalCause, string>> = {
 const MAX_POSE_ERROR_METERS = 0.5;
 const MAX_PROBLEM_PAUSE_MS = 5000;
 
+// Refusals that the network causes, which can come and go by the second.
+const INTERMITTENT_REASONS: RefusalReason[] = ["bandwidth", "unreachable", "unsynchronized"];
+
+export interface Notice {
+  text: string;
+  /** Whether the problem is of a kind that comes and goes. */
+  isIntermittent?: boolean;
+}
+
+export const HIDDEN_CAUSE = 'hidden, in the details or by "hide=" in the address.';
 export const POSE_REMEDY = "This page needs them in the studio's gateway file.";
 
 /** A site has a stage only if one of its cameras has a pose. */
 export function describeUnknownStage(name: string, layout: SiteLayout[]): string {
-  if (isSiteHidden(name)) return `${name} is hidden by "hide=" in the address.`;
+  if (isSiteHidden(name)) return `${name} is ${HIDDEN_CAUSE}`;
   const site = layout.find((candidate) => candidate.name.toLowerCase() === name.toLowerCase());
   return site
     ? `${site.name} cannot be shown: it has no camera poses. ${POSE_REMEDY}`
     : `There is no stage "${name}": it is offline, mistyped or not open to this screen.`;
 }
 
-/** `layout` is the current one, which lacks a site that has left. */
+/** For a connected page whose layout has no site. */
+export function describeEmptyLayout(): string {
+  const sites = readTicketClaims(loadToken())?.sites;
+  const cause =
+    Array.isArray(sites) && sites.length > 0
+      ? `This ticket is for ${sites.join(", ")}, and no studio of that name is online`
+      : "No studio that this screen may show is online";
+  return `${cause} yet. The picture will start by itself.`;
+}
+
+/**
+ * `layout` is the current one, which lacks a site that has left. `isRankable` tells whether the ranker has a reason to
+ * select one of the site's cameras.
+ */
 export function describeMissingSite(
   name: string,
   layout: SiteLayout[],
   view: ViewState,
   maxStreamCount: number,
-): string | undefined {
+  isRankable: boolean,
+): Notice | undefined {
   const site = layout.find((candidate) => candidate.name === name);
-  if (!site) return `${name} is disconnected.`;
+  if (!site) return { text: `${name} is disconnected.` };
   const states = view.getStreamStates();
   const rankedStates = site.cameras.flatMap(({ stream }) => states.get(stream) ?? []);
-  if (rankedStates.length === 0 && states.size >= maxStreamCount)
-    return `${name} is left out: other studios take all of this view's streams. Raise "streams=${maxStreamCount}" in the address.`;
+  if (rankedStates.length === 0 && states.size >= maxStreamCount && isRankable) {
+    const remedy = 'Their number is set in the details, or by "streams=" in the address.';
+    return { text: `${name} is left out: other studios take all of this view's streams. ${remedy}` };
+  }
   if (rankedStates.some(({ state }) => state === "granted")) return undefined;
   const refusals = rankedStates.filter((status) => status.state === "refused");
   const refusal =
@@ -54,8 +81,10 @@ export function describeMissingSite(
     refusals[0];
   if (!refusal) return undefined;
   const { reason, detail } = refusal;
-  if (!detail?.text || detail.cause === "no_frames") return `${name} ${REASON_TEXTS[reason]}.`;
-  return `${name} ${CAUSE_TEXTS[detail.cause] ?? `cannot be shown: ${detail.text}`}.`;
+  const causeText = detail && CAUSE_TEXTS[detail.cause];
+  if (causeText) return { text: `${name} ${causeText}.` };
+  const text = !detail?.text || detail.cause === "no_frames" ? REASON_TEXTS[reason] : `cannot be shown: ${detail.text}`;
+  return { text: `${name} ${text}.`, isIntermittent: INTERMITTENT_REASONS.includes(reason) };
 }
 
 /** A site is coarse if each of its streams lacks a layer that the viewer requests. */
@@ -78,11 +107,11 @@ export function describeUnplacedSite(site: SiteLayout, images: Map<string, Place
 }
 
 /**
- * An element that stays hidden until there has been some text for `delayMs`. Once a problem has returned, its text
- * outlasts the problem's pauses, so that the element does not blink.
+ * An element that stays hidden until there has been some text for `delayMs`. Once an intermittent problem has returned,
+ * its text outlasts the problem's pauses, so that the element does not blink. Any other text ends with its problem.
  */
 export class DelayedText {
-  #problem: { startMs: number; lastMs: number; text: string; state: "steady" | "paused" | "recurring" } | undefined;
+  #problem: (Notice & { startMs: number; lastMs: number; state: "steady" | "paused" | "recurring" }) | undefined;
 
   constructor(
     private readonly elementId: string,
@@ -90,20 +119,28 @@ export class DelayedText {
   ) {}
 
   /** Call it regularly. */
-  updateText(text: string): void {
+  updateNotices(notices: Notice[]): void {
     const [element, timeMs] = [getElement(this.elementId), performance.now()];
     const wasShown = !element.hidden;
     const problem = this.#problem;
-    if (text) {
-      const state = !problem || problem.state === "steady" ? "steady" : "recurring";
-      this.#problem = { startMs: problem?.startMs ?? timeMs, lastMs: timeMs, text, state };
+    if (notices.length > 0) {
+      const isIntermittent = notices.every((notice) => notice.isIntermittent);
+      const state = isIntermittent && problem && problem.state !== "steady" ? "recurring" : "steady";
+      const startMs = !problem || problem.state === "paused" ? timeMs : problem.startMs;
+      const text = notices.map((notice) => notice.text).join(" ");
+      this.#problem = { startMs, lastMs: timeMs, text, isIntermittent, state };
     } else if (problem?.state === "steady") {
-      this.#problem = wasShown ? { ...problem, state: "paused" } : undefined;
+      this.#problem = wasShown && problem.isIntermittent ? { ...problem, state: "paused" } : undefined;
     } else if (problem && timeMs - problem.lastMs > MAX_PROBLEM_PAUSE_MS) {
       this.#problem = undefined;
     }
-    const { startMs = timeMs, text: shownText = "", state = "paused" } = this.#problem ?? {};
+    const { startMs = timeMs, text = "", state = "paused" } = this.#problem ?? {};
     element.hidden = state === "paused" || (state === "steady" && !wasShown && timeMs - startMs < this.delayMs);
-    setText(element, element.hidden ? "" : shownText);
+    setText(element, element.hidden ? "" : `${state === "recurring" ? "Intermittent: " : ""}${text}`);
+  }
+
+  /** Ends a text that only outlasts a pause of its problem. */
+  discardPausedProblem(): void {
+    if (this.#problem?.state !== "steady") this.#problem = undefined;
   }
 }

@@ -15,7 +15,9 @@ const REASON_DESCRIPTIONS: Record<RefusalReason, string> = {
 function describeStream(view: ViewState, stream: string, status: StreamState): { text: string; detail?: string } {
   if (status.state === "refused") {
     if (status.detail?.cause === "off_air") return { text: "off the air" };
-    return { text: `refused: ${status.reason}`, detail: status.detail?.text ?? REASON_DESCRIPTIONS[status.reason] };
+    // The text of no_frames names the camera, which may work, and the silence as of the refusal.
+    const detail = status.detail?.cause === "no_frames" ? undefined : status.detail?.text;
+    return { text: `refused: ${status.reason}`, detail: detail ?? REASON_DESCRIPTIONS[status.reason] };
   }
   const { deliveredCount = 0, publishedCount = 0, missingLayer } = view.layers.get(stream) ?? {};
   if (deliveredCount >= publishedCount) return { text: status.state };

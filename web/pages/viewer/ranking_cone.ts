@@ -13,12 +13,16 @@ export class RankingCone {
   #timeMs: number | undefined;
   #leadRadians = 0;
 
-  /** Returns the fields of a Viewpoint. `pictureSize` is the picture's longer side in pixels. */
+  /**
+   * Returns the fields of a Viewpoint. `pictureSize` is the picture's longer side in pixels. The region reaches at least
+   * `minHalfAngleRadians` from its axis.
+   */
   updateCone(
     camera: THREE.Camera,
     pictureSize: number,
     isHeadset: boolean,
     timeMs: number,
+    minHalfAngleRadians = 0,
   ): { fovRadians: number; resolutionPixels: number; aspectRatio: number } {
     const direction = camera.getWorldDirection(new THREE.Vector3());
     const elapsedShare = (timeMs - (this.#timeMs ?? timeMs)) / 1000 / JOIN_TIME_SECONDS;
@@ -30,7 +34,10 @@ export class RankingCone {
     this.#timeMs = timeMs;
     const { elements } = camera.projectionMatrix;
     const pictureRadians = 2 * Math.atan(1 / Math.min(elements[0], elements[5]));
-    const marginRadians = this.#leadRadians + (isHeadset ? HEADSET_MARGIN_RADIANS : 0);
+    const marginRadians = Math.max(
+      this.#leadRadians + (isHeadset ? HEADSET_MARGIN_RADIANS : 0),
+      minHalfAngleRadians - Math.atan(1 / Math.max(elements[0], elements[5])),
+    );
     const halfWidth = Math.tan(Math.atan(1 / elements[0]) + marginRadians);
     const halfHeight = Math.tan(Math.atan(1 / elements[5]) + marginRadians);
     const isRectangle = !isHeadset && pictureRadians / 2 + marginRadians < MAX_HALF_ANGLE_RADIANS;

@@ -1,6 +1,7 @@
 // Remembers the site's gateways or the show's edges, so that a page loaded from the cache reaches another one when its
 // own is down. The list counts only for the token with which it was learned, because a removed machine must not be sent
 // the token that replaced its own.
+import { readStoredText, storeText } from "../storage.js";
 import { loadToken } from "../token.js";
 
 // A proxy may serve several studios under path prefixes of one origin.
@@ -17,11 +18,14 @@ function hashToken(): number {
 
 /** The page's own server is first. */
 export function listServerUrls(): string[] {
-  const stored = JSON.parse(localStorage.getItem(STORAGE_KEY) ?? "{}") as { tokenHash?: number; urls: string[] };
+  const stored = JSON.parse(readStoredText("localStorage", STORAGE_KEY) ?? "{}") as {
+    tokenHash?: number;
+    urls: string[];
+  };
   return [PAGE_URL.href, ...(stored.tokenHash === hashToken() ? stored.urls : [])];
 }
 
 export function saveServerUrls(urls: string[]): void {
   const text = JSON.stringify({ tokenHash: hashToken(), urls });
-  if (text !== savedText) localStorage.setItem(STORAGE_KEY, (savedText = text));
+  if (text !== savedText) storeText("localStorage", STORAGE_KEY, (savedText = text));
 }

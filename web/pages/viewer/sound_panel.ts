@@ -85,8 +85,10 @@ export class SoundPanel {
       row.meter.value = Math.max(row.player?.getPeakLevel(METER_WINDOW_MS) ?? SILENCE_DBFS, SILENCE_DBFS);
     }
     getElement("sound").hidden = this.#rows.size === 0;
-    this.#musicTrack = allTracks.find(({ format, state }) => format === "music" && state !== "off_air")?.track;
-    this.#music.updatePanel(this.#musicTrack !== undefined, isAudience);
+    const musicTracks = allTracks.filter(({ format }) => format === "music");
+    const onAirTrack = musicTracks.find(({ state }) => state !== "off_air");
+    this.#musicTrack = onAirTrack?.track;
+    this.#music.updatePanel(onAirTrack ?? musicTracks[0], isAudience);
     const isNeeded = (track: string) =>
       this.#findAudibleRow(track) ?? (track === this.#musicTrack && this.#music.needsStatus());
     this.#sendRequest({ subscriptions: [...tracks.keys()].filter(isNeeded) });

@@ -1,10 +1,12 @@
 // The viewer page: gives the rendering camera's pose to the viewer, and draws the instants that it returns.
-import type { SiteLayout, ViewerStatus, Viewpoint } from "viewcast";
+import * as THREE from "three";
+import type { Position, SiteLayout, ViewerStatus, Viewpoint } from "viewcast";
 import { getElement, getErrorMessage, showNotice } from "../dom.js";
-import { isGuestToken, keepTokenOnDevice, loadToken } from "../token.js";
+import { isDirectorToken, isGuestToken, keepTokenOnDevice, loadToken, readTicketClaims } from "../token.js";
 import { describeExpiry, type Access } from "./access.js";
 import { formatAddress, getParameter, setParameters } from "./address.js";
 import { Connection } from "./connection.js";
+import { DancerPositions } from "./dancer_positions.js";
 import { DirectorPanel } from "./director_panel.js";
 import { DirectorView } from "./director_view.js";
 import { Headset } from "./headset.js";
@@ -12,17 +14,20 @@ import { Navigation } from "./navigation.js";
 import {
   DelayedText,
   describeCoarseSite,
+  describeEmptyLayout,
   describeMissingSite,
   describeUnknownStage,
   describeUnplacedSite,
+  HIDDEN_CAUSE,
   POSE_REMEDY,
+  type Notice,
 } from "./notices.js";
 import { publisher } from "./page_publisher.js";
 import { renderPanel } from "./panel.js";
 import { Picture } from "./picture.js";
 import { RankingCone } from "./ranking_cone.js";
 import { RecordPanel } from "./record_panel.js";
-import { describeScene, listSitesInView } from "./scene_description.js";
+import { describeScene, isAnyDancerInView, isAnyTorsoInView, listSitesInView } from "./scene_description.js";
 import { getSiteName, MAX_FAILOVER_MS, ShownImages } from "./shown_images.js";
 import { SoundPanel } from "./sound_panel.js";
 import { StageLayer } from "./stages.js";
@@ -34,6 +39,8 @@ import type { WorkerReport } from "./viewer_worker.js";
 const VIEWPOINT_INTERVAL_MS = 1000 / 30;
 // Includes the wait for a periodic key frame.
 const MAX_LAYER_JOIN_MS = 3000;
+// A layout that is empty for longer is not merely on its way.
+const LAYOUT_TIMEOUT_MS = 2000;
 
 const isWallDisplay = getParameter("panels") === "none";
 const followsDirector = isWallDisplay && getParameter("follow") !== "off";
@@ -56,6 +63,7 @@ class ViewerPage {
   readonly #stages = new StageLayer(!isWallDisplay);
   readonly #surfaces = new SurfaceLayer();
   readonly #images = new ShownImages();
+  readonly #dancers = new DancerPositions();
   readonly #cone = new RankingCone();
   readonly #notice = new DelayedText("notice", MAX_FAILOVER_MS);
   readonly #coarseNotice = new DelayedText("coarse-notice", MAX_LAYER_JOIN_MS);
@@ -77,6 +85,8 @@ class ViewerPage {
   #view = new ViewState();
   #decodeErrors = new Map<string, unknown>();
   #ownSiteName = "";
+  /** Of the first status with an active gateway. */
+  #connectionTimeMs: number | undefined;
   // A site that has left keeps its stage, so that the viewpoint does not move.
   #knownSites: SiteLayout[] = [];
   #shownSites: SiteLayout[] = [];
@@ -131,7 +141,10 @@ class ViewerPage {
     showDetails(getParameter("panels") === "details");
     getElement("show-details").onclick = () => showDetails(getElement("details").hidden);
     getElement("mirror").onclick = () => this.#setMirror(getParameter("mirror") !== "on");
-    for (const id of ["takes-link", "dashboard-link"]) getElement(id).hidden = isGuestToken(loadToken());
+    const token = loadToken();
+    const isStudioPage = !isGuestToken(token) && !readTicketClaims(token);
+    getElement("dashboard-link").hidden = !isStudioPage;
+    getElement("takes-link").hidden = !isStudioPage && !isDirectorToken(token);
     streamCountInput.oninput = () => (this.#isStreamCountEdited = true);
     streamCountInput.onchange = () => setParameters({ streams: streamCountInput.value });
     const isIndependent = getParameter("sync_scope") === "independent";
@@ -157,6 +170,8 @@ class ViewerPage {
   #getViewpoint(): Viewpoint {
     const { position, orientation } = this.#picture.getEyePose();
     const { width, height } = this.#picture.renderer.domElement;
+    const axis = new THREE.Vector3(0, 0, -1).applyQuaternion(orientation);
+    const getAngleFromAxis = ([x, y, z]: Position) => new THREE.Vector3(x, y + 1, z).sub(position).angleTo(axis);
     return {
       position: position.toArray(),
       orientation: orientation.toArray(),
@@ -166,8 +181,19 @@ class ViewerPage {
         Math.max(width, height),
         this.#picture.renderer.xr.isPresenting,
         performance.now(),
+        Math.max(0, ...this.#listAbandonedStages().map(getAngleFromAxis)),
       ),
     };
+  }
+
+  // Without positions, the ranker assumes a dancer at the centre of the stage. A view of the last positions must
+  // include that centre, because only a ranked stream has a status.
+  #listAbandonedStages(): Position[] {
+    const frustum = this.#picture.getFrustum();
+    return this.#shownSites
+      .filter((site) => isAnyDancerInView(frustum, this.#dancers.listLostPositions(site)))
+      .filter(({ stage }) => !isAnyTorsoInView(frustum, [stage]))
+      .map(({ stage }) => stage);
   }
 
   #sendViewpoint(): void {
@@ -180,20 +206,25 @@ class ViewerPage {
   }
 
   #listSitesInView(): SiteLayout[] {
-    return listSitesInView(this.#picture.getFrustum(), this.#shownSites);
+    return listSitesInView(this.#picture.getFrustum(), this.#shownSites, (site) =>
+      this.#dancers.listLastPositions(site),
+    );
   }
 
   #showSites(): void {
     this.#shownSites = this.#knownSites.filter(({ name }) => !isSiteHidden(name));
     this.#stages.setLayout(this.#shownSites);
+    for (const notice of [this.#notice, this.#coarseNotice]) notice.discardPausedProblem();
     // The camera moves outside the reflection.
     const sign = this.#picture.space.scale.x;
+    const reflectPosition = ([x, y, z]: Position): Position => [sign * x, y, z];
     const reflectStage = (site: SiteLayout): SiteLayout => ({
       ...site,
-      stage: [sign * site.stage[0], site.stage[1], site.stage[2]],
+      stage: reflectPosition(site.stage),
+      cameras: site.cameras.map((camera) => ({ ...camera, position: reflectPosition(camera.position) })),
       stageYawRadians: sign * site.stageYawRadians,
     });
-    this.#navigation.setLayout(this.#shownSites.map(reflectStage));
+    this.#navigation.setLayout(this.#shownSites.map(reflectStage), isGuestToken(loadToken()) ? "" : this.#ownSiteName);
     this.#headset.setLayout(this.#knownSites.map(reflectStage), this.#ownSiteName);
     this.#showImages();
   }
@@ -234,6 +265,10 @@ class ViewerPage {
     const view = this.#view;
     this.#ownSiteName = status.siteName;
     getElement("watch-here").hidden = !status.isReplaced;
+    // An edge has no dashboard.
+    if (!status.hasGateways) getElement("dashboard-link").hidden = true;
+    if (status.gateways.some(({ isActive }) => isActive)) this.#connectionTimeMs ??= performance.now();
+    this.#dancers.updateLayout(layout);
     const sitesByName = new Map(
       [...this.#knownSites, ...layout].map((site) => [site.name, { ...site, dancerPositions: [] }]),
     );
@@ -256,10 +291,11 @@ class ViewerPage {
         () => this.#showSites(),
       );
     }
-    const soundText = this.#sound.isBlocked() ? " No sound plays. Click or tap to start it." : "";
-    this.#notice.updateText((this.#describeProblems(layout, status) + soundText).trim());
+    const soundNotices = this.#sound.isBlocked() ? [{ text: "No sound plays. Click or tap to start it." }] : [];
+    const problem = this.#describePageProblem(layout, status);
+    this.#notice.updateNotices([...(problem ? [{ text: problem }] : this.#listNotices(layout)), ...soundNotices]);
     const coarseTexts = this.#listSitesInView().flatMap((site) => describeCoarseSite(site, view) ?? []);
-    if (!isWallDisplay) this.#coarseNotice.updateText(coarseTexts.join(" "));
+    if (!isWallDisplay) this.#coarseNotice.updateNotices(coarseTexts.map((text) => ({ text, isIntermittent: true })));
   }
 
   #describeRejection(): string | undefined {
@@ -273,29 +309,40 @@ class ViewerPage {
     return [`"streams=${parameter}" is not a whole number from ${min} to ${max}, so this view has ${value}.`];
   }
 
-  #describeProblems(layout: SiteLayout[], status: ViewerStatus): string {
-    const view = this.#view;
+  /** A problem that leaves nothing to say about single studios. */
+  #describePageProblem(layout: SiteLayout[], status: ViewerStatus): string | undefined {
     if (this.#picture.problem) return this.#picture.problem;
     if (status.isReplaced) return "This ticket was opened on another device or in another tab.";
     if (!status.gateways.some(({ isActive }) => isActive))
       return this.#describeRejection() ?? "This screen is not connected. Reconnecting.";
-    if (layout.length === 0) return "Connecting";
+    if (layout.length > 0 || this.#knownSites.length > 0) return undefined;
+    return performance.now() < (this.#connectionTimeMs ?? 0) + LAYOUT_TIMEOUT_MS ? "Connecting" : describeEmptyLayout();
+  }
+
+  #describeEmptyStage(layout: SiteLayout[]): string | undefined {
     const unknownName = this.#navigation.getUnknownStageName();
-    const sitesInView = this.#listSitesInView();
-    return [
+    if (unknownName) return describeUnknownStage(unknownName, layout);
+    if (this.#knownSites.length === 0) return `No studio has camera poses yet. ${POSE_REMEDY}`;
+    return this.#shownSites.length === 0 ? `Every studio is ${HIDDEN_CAUSE}` : undefined;
+  }
+
+  #listNotices(layout: SiteLayout[]): Notice[] {
+    const [view, frustum, sitesInView] = [this.#view, this.#picture.getFrustum(), this.#listSitesInView()];
+    const missingSiteNotices = sitesInView.flatMap((site) => {
+      const isRankable = isAnyTorsoInView(frustum, this.#dancers.listRankedPositions(site));
+      return describeMissingSite(site.name, layout, view, streamCountInput.valueAsNumber, isRankable) ?? [];
+    });
+    const texts = [
       describeExpiry(true) ?? [],
-      this.#knownSites.length === 0 && !unknownName ? `No studio has camera poses yet. ${POSE_REMEDY}` : [],
-      unknownName ? describeUnknownStage(unknownName, layout) : [],
-      sitesInView.flatMap(({ name }) => describeMissingSite(name, layout, view, streamCountInput.valueAsNumber) ?? []),
+      this.#describeEmptyStage(layout) ?? [],
       sitesInView.flatMap((site) => describeUnplacedSite(site, this.#placedImages) ?? []),
       this.#describeStreamCountChange(),
       [...this.#decodeErrors]
         .filter(([stream]) => view.getStreamStates().has(stream) && view.getRefusalReason(stream) === undefined)
         .slice(0, 1)
         .map(([stream, error]) => `Camera ${stream} cannot be shown: ${getErrorMessage(error)}`),
-    ]
-      .flat()
-      .join(" ");
+    ];
+    return [...missingSiteNotices, ...texts.flat().map((text) => ({ text }))];
   }
 }
 

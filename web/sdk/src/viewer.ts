@@ -39,7 +39,7 @@ export class Viewer {
 
   private constructor(options: ViewerOptions) {
     this.#options = options;
-    this.#sockets = new GatewaySockets(options.token, {
+    this.#sockets = new GatewaySockets(options.token?.trim(), {
       onOpen: (socketId) => this.#core.exports.recordSocketOpen(performance.now(), socketId),
       onMessage: (socketId, message) => {
         // The core ignores a message of a socket that it has closed for a suspension.
@@ -57,6 +57,8 @@ export class Viewer {
   /** Resolves once one gateway has answered. From then on the viewer reconnects and fails over by itself. */
   static async connect(options: ViewerOptions): Promise<Viewer> {
     if (options.urls.length === 0) throw new RangeError("urls is empty");
+    if (!/^[\w.-]*$/.test(options.token?.trim() ?? ""))
+      throw new RangeError("token is damaged: it has a character other than ASCII letters, digits, '-', '_' and '.'");
     const viewer = new Viewer(options);
     viewer.#core = await Core.load(options, viewer.#sockets);
     try {

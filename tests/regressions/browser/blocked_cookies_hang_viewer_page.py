@@ -21,4 +21,4 @@ def check_page():
     )
 
 
-run_case(check_page, expected_failure="intermittent")
+run_case(check_page)
