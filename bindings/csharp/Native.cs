@@ -105,6 +105,7 @@ internal static unsafe partial class Native
         public nuint camera_count;
         public float* dancer_positions;
         public nuint dancer_count;
+        public float stage_yaw_radians;
     }
 
     internal struct viewcast_refusal_detail

@@ -50,7 +50,7 @@ public sealed class PointCloudReceiver : IDisposable
     /// <summary>A message for each ranked stream that is refused.</summary>
     public IReadOnlyDictionary<string, string> Refusals => _refusals;
 
-    /// <summary>Frames that were skipped because they hold another payload format.</summary>
+    /// <summary>Frames of another payload format. Their stream has no points.</summary>
     public long UndecodableFrameCount => Interlocked.Read(ref _undecodableFrameCount);
 
     /// <summary>Returns false if nothing has changed. The points are valid until the next call that returns true.</summary>
@@ -152,6 +152,7 @@ public sealed class PointCloudReceiver : IDisposable
         }
         catch (ViewcastException error) when (error.Result == Result.ErrorInvalidArgument)
         {
+            _decoding.AppendRange(frame.Stream, 0); // Replaces the stream's last points.
             Interlocked.Increment(ref _undecodableFrameCount);
         }
     }
@@ -201,7 +202,7 @@ public sealed class PointCloudReceiver : IDisposable
             }
         }
 
-        private Span<PointVertex> AppendRange(string stream, int length)
+        public Span<PointVertex> AppendRange(string stream, int length)
         {
             _streamRanges[stream] = (Count, length);
             Count += length;

@@ -16,7 +16,6 @@ public sealed unsafe class SiteLayout
 {
     public string SiteName { get; set; } = "";
     public Vector3 Stage { get; set; }
-    /// <summary>See viewcast_viewer_get_stage_yaw. SetLayout ignores it.</summary>
     public float StageYawRadians { get; set; }
     public CameraLayout[] Cameras { get; set; } = Array.Empty<CameraLayout>();
     public Vector3[] DancerPositions { get; set; } = Array.Empty<Vector3>();
@@ -25,6 +24,7 @@ public sealed unsafe class SiteLayout
     {
         SiteName = InternText(site->site_name)!,
         Stage = *(Vector3*)site->stage,
+        StageYawRadians = site->stage_yaw_radians,
         Cameras = new ReadOnlySpan<CameraLayout>(site->cameras, (int)site->camera_count).ToArray(),
         DancerPositions = new ReadOnlySpan<Vector3>(site->dancer_positions, (int)site->dancer_count).ToArray(),
     };
@@ -38,6 +38,7 @@ public sealed unsafe class SiteLayout
             camera_count = (nuint)Cameras.Length,
             dancer_positions = (float*)arena.PinArray(DancerPositions),
             dancer_count = (nuint)DancerPositions.Length,
+            stage_yaw_radians = StageYawRadians,
         };
         *(Vector3*)site.stage = Stage;
         return site;

@@ -89,13 +89,7 @@ public sealed unsafe class Viewer : IDisposable
         nuint siteCount;
         CheckResult(viewcast_viewer_get_layout(_handle, &sites, &siteCount));
         var layout = new SiteLayout[siteCount];
-        for (int index = 0; index < layout.Length; ++index)
-        {
-            float yawRadians;
-            CheckResult(viewcast_viewer_get_stage_yaw(_handle, sites[index].site_name, &yawRadians));
-            layout[index] = SiteLayout.FromNative(sites + index);
-            layout[index].StageYawRadians = yawRadians;
-        }
+        for (int index = 0; index < layout.Length; ++index) layout[index] = SiteLayout.FromNative(sites + index);
         return layout;
     });
 
@@ -109,7 +103,7 @@ public sealed unsafe class Viewer : IDisposable
             CheckResult(viewcast_viewer_get_layout(request.Handle, &sites, &siteCount));
             for (viewcast_site_layout* site = sites; site != sites + siteCount; ++site)
             {
-                if (!siteName.SequenceEqual(InternText(site->site_name).AsSpan())) continue;
+                if (!siteName.Equals(InternText(site->site_name).AsSpan(), StringComparison.OrdinalIgnoreCase)) continue;
                 float yawRadians;
                 CheckResult(viewcast_viewer_get_stage_yaw(request.Handle, site->site_name, &yawRadians));
                 return (*(System.Numerics.Vector3*)site->stage, yawRadians);

@@ -192,6 +192,18 @@ VIEWCAST_API void viewcast_rgbd_decoder_destroy(viewcast_rgbd_decoder* decoder);
 VIEWCAST_API viewcast_result viewcast_rgbd_decoder_set_stage(viewcast_rgbd_decoder* decoder, const float* position,
                                                              float yaw_radians);
 
+/* Whether `stream` is "SITE/INDEX" with site_name as SITE. Site names are ASCII, and ignore letter case. */
+static inline bool viewcast_rgbd_is_stream_of_site(const char* stream, const char* site_name) {
+  const size_t length = strcspn(stream, "/");
+  if (strlen(site_name) != length) return false;
+  for (size_t index = 0; index < length; ++index) {
+    const int lowercase = stream[index] >= 'A' && stream[index] <= 'Z' ? stream[index] - 'A' + 'a' : stream[index];
+    const bool is_letter = lowercase >= 'a' && lowercase <= 'z';
+    if (site_name[index] != lowercase && (!is_letter || site_name[index] != lowercase - 'a' + 'A')) return false;
+  }
+  return true;
+}
+
 /* Sets the stage of the site of `stream` from the viewer's layout, or to the origin while the layout lacks that site.
  * Call it before decoding each frame. It calls viewcast_viewer_get_layout, so it needs libviewcast. */
 static inline viewcast_result viewcast_rgbd_decoder_follow_layout(viewcast_rgbd_decoder* decoder,
@@ -201,11 +213,10 @@ static inline viewcast_result viewcast_rgbd_decoder_follow_layout(viewcast_rgbd_
   float yaw_radians = 0;
   const viewcast_site_layout* sites = NULL;
   size_t site_count = 0;
-  const size_t length = strcspn(stream, "/");
   viewcast_result result = viewcast_viewer_get_layout(viewer, &sites, &site_count);
   for (size_t index = 0; result == VIEWCAST_OK && index < site_count; ++index) {
     const char* name = sites[index].site_name;
-    if (strlen(name) != length || strncmp(name, stream, length) != 0) continue;
+    if (!viewcast_rgbd_is_stream_of_site(stream, name)) continue;
     position = sites[index].stage;
     result = viewcast_viewer_get_stage_yaw(viewer, name, &yaw_radians);
   }

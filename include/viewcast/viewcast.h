@@ -228,6 +228,9 @@ typedef struct viewcast_site_layout {
   size_t camera_count;
   const float* dancer_positions; /* x, y, z of each dancer, on the floor. Without any, one stands at `stage`. */
   size_t dancer_count;
+  /* The studio's rotation about +Y, counter-clockwise from above. With `stage`, it places payloads that are relative to
+   * the studio. `cameras` and dancer_positions already include it. */
+  float stage_yaw_radians;
 } viewcast_site_layout;
 
 typedef enum viewcast_event_type {
@@ -373,9 +376,8 @@ VIEWCAST_API viewcast_result viewcast_viewer_set_layout(viewcast_viewer* viewer,
 VIEWCAST_API viewcast_result viewcast_viewer_get_layout(viewcast_viewer* viewer, const viewcast_site_layout** sites,
                                                         size_t* site_count);
 
-/* The rotation of a site's studio about +Y, counter-clockwise from above, in the layout that viewcast_viewer_get_layout
- * last returned. With the site's `stage`, it places payloads that are relative to the studio. The layout's cameras and
- * dancers already include it. Returns VIEWCAST_NO_EVENT if that layout lacks the site. */
+/* A site's stage_yaw_radians in the layout that viewcast_viewer_get_layout last returned. site_name may have any letter
+ * case. Returns VIEWCAST_NO_EVENT if that layout lacks the site. */
 VIEWCAST_API viewcast_result viewcast_viewer_get_stage_yaw(viewcast_viewer* viewer, const char* site_name,
                                                            float* yaw_radians);
 

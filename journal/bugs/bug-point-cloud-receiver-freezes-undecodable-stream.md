@@ -5,5 +5,5 @@
   returned the last decodable frame's points as new, and listed no refusal.
 - **Cause.** `KeepGrantedStreams` keeps the points of every granted stream that the instant did not append, and each
   instant restarts the stale timeout.
-- **Open.**
+- **Fix.** An undecodable frame replaces its stream's points with none.
 - **Test.** `point_cloud_receiver_freezes_undecodable_stream`.

@@ -24,7 +24,7 @@ function takeToken(): string | undefined {
 async function describeFrame(frame: Frame): Promise<string> {
   const ageMs = performance.now() - frame.captureTimeMs;
   // The layout places the studio in the shared space.
-  const site = layout.find(({ name }) => frame.stream.startsWith(`${name}/`));
+  const site = layout.find(({ name }) => frame.stream.toLowerCase().startsWith(`${name.toLowerCase()}/`));
   const cloud = await decodePointCloud(frame, site);
   return `${frame.stream}: ${cloud.positions.length / 3} points, ${ageMs.toFixed(0)} ms after capture`;
 }

@@ -33,7 +33,7 @@ class SiteLayout:
     stage: Vector
     cameras: Sequence[CameraLayout]
     dancer_positions: Sequence[Vector] = ()
-    # With `stage`, it places studio-relative payloads. The cameras and dancers include it, so `set_layout` ignores it.
+    # With `stage`, it places studio-relative payloads. The cameras and dancers already include it.
     stage_yaw_radians: float = 0.0
 
 
@@ -67,6 +67,7 @@ def convert_site(site: SiteLayout) -> _structs.SiteLayout:
         len(site.cameras),
         (ctypes.c_float * 3 * len(dancers))(*dancers),
         len(dancers),
+        site.stage_yaw_radians,
     )
 
 
@@ -81,11 +82,11 @@ def _copy_camera(camera: _structs.CameraLayout) -> CameraLayout:
     return CameraLayout(camera.camera_index, pose, camera.horizontal_fov_radians, camera.vertical_fov_radians)
 
 
-def copy_site(site: _structs.SiteLayout, stage_yaw_radians: float) -> SiteLayout:
+def copy_site(site: _structs.SiteLayout) -> SiteLayout:
     return SiteLayout(
         site.site_name.decode(),
         _copy_vector(site.stage),
         [_copy_camera(camera) for camera in site.cameras[: site.camera_count]],
         [_copy_vector(position) for position in site.dancer_positions[: site.dancer_count]],
-        stage_yaw_radians,
+        site.stage_yaw_radians,
     )

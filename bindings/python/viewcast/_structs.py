@@ -115,6 +115,7 @@ class SiteLayout(Structure):
         ("camera_count", c_size_t),
         ("dancer_positions", POINTER(c_float * 3)),
         ("dancer_count", c_size_t),
+        ("stage_yaw_radians", c_float),
     )
 
 

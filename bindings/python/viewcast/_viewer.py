@@ -95,12 +95,7 @@ class Viewer(Client):
         site_count = ctypes.c_size_t()
         with self._result_lock:
             _native.check_result(_native.viewer_get_layout(handle, ctypes.byref(sites), ctypes.byref(site_count)))
-            return [copy_site(site, self._get_stage_yaw(site.site_name)) for site in sites[: site_count.value]]
-
-    def _get_stage_yaw(self, site_name: bytes) -> float:
-        yaw_radians = ctypes.c_float()
-        _native.check_result(_native.viewer_get_stage_yaw(self._get_handle(), site_name, ctypes.byref(yaw_radians)))
-        return yaw_radians.value
+            return [copy_site(site) for site in sites[: site_count.value]]
 
     def set_layer_limit(self, stream: str, max_layer_count: int) -> None:
         """Limits a stream's layers in every view from now on; 0 removes the limit. Requires accepts_partial_frames."""

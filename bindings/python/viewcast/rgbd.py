@@ -318,7 +318,8 @@ class Decoder:
 
     def decode_frame(self, frame: Frame, layout: Sequence[SiteLayout] = ()) -> PointCloud:
         """`layout` is Viewer.get_layout(), which places the frame's studio. Without it the studio is at the origin."""
-        site = next((site for site in layout if site.site_name == frame.stream.partition("/")[0]), None)
+        site_name = frame.stream.partition("/")[0].lower()
+        site = next((site for site in layout if site.site_name.lower() == site_name), None)
         return self.decode_layers([frame.payload, *(layer.payload for layer in frame.upper_layers)], site)
 
     def _set_stage(self, site: SiteLayout | None) -> None:

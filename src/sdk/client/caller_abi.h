@@ -4,6 +4,7 @@
 // release appends must lie past the previous size, not in its tail padding, which an older caller leaves undefined.
 #pragma once
 
+#include <cstddef>
 #include <cstring>
 #include <memory>
 #include <vector>
@@ -28,6 +29,10 @@ class CallerAbi {
   CallerAbi();
   // Throws InputError if `sizes` is null or of a later version.
   explicit CallerAbi(const viewcast_struct_sizes* sizes);
+
+  [[nodiscard]] bool has_stage_yaw() const {
+    return sizes_.site_layout > offsetof(viewcast_site_layout, stage_yaw_radians);
+  }
 
   // These throw InputError for a null pointer, or a count past max_count.
   template <typename T>

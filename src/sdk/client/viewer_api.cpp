@@ -97,7 +97,8 @@ viewcast_result viewcast_viewer_set_pose(viewcast_viewer* viewer, const viewcast
 viewcast_result viewcast_viewer_set_layout(viewcast_viewer* viewer, const viewcast_site_layout* sites,
                                            size_t site_count) {
   return change_view(viewer, [&](ViewerCore& core, TimePoint now) {
-    return core.set_layout(now, convert_layout(viewer->abi, sites, site_count));
+    return core.set_layout(now,
+                           viewer->layout_storage.restore_stage_yaws(convert_layout(viewer->abi, sites, site_count)));
   });
 }
 

@@ -13,7 +13,8 @@ static_assert(VIEWCAST_MAX_RANKING_LENGTH == kMaxRankingLength);
 
 SiteLayout convert_site(const CallerAbi& abi, const viewcast_site_layout& site) {
   if (site.site_name == nullptr) throw InputError("site_name is NULL");
-  SiteLayout layout{.site_name = site.site_name, .stage = std::to_array(site.stage)};
+  SiteLayout layout{
+      .site_name = site.site_name, .stage = std::to_array(site.stage), .stage_yaw_radians = site.stage_yaw_radians};
   for (const viewcast_camera_layout& camera :
        abi.read_array("cameras", site.cameras, site.camera_count, RankingSource::kMaxLayoutCameraCount)) {
     layout.cameras.push_back({.camera_index = camera.camera_index,

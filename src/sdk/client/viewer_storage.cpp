@@ -103,9 +103,19 @@ const viewcast_site_layout* LayoutStorage::store_layout(const SpaceLayout& layou
                       .cameras = abi_.pack_array(cameras),
                       .camera_count = cameras.size(),
                       .dancer_positions = site.dancer_positions.empty() ? nullptr : site.dancer_positions[0].data(),
-                      .dancer_count = site.dancer_positions.size()});
+                      .dancer_count = site.dancer_positions.size(),
+                      .stage_yaw_radians = site.stage_yaw_radians});
+    if (!abi_.has_stage_yaw()) omitted_yaws_[make_site_id(site.site_name)] = site.stage_yaw_radians;
   }
   return abi_.pack_array(sites_);
+}
+
+SpaceLayout LayoutStorage::restore_stage_yaws(SpaceLayout layout) const {
+  for (SiteLayout& site : layout.sites) {
+    const auto entry = omitted_yaws_.find(make_site_id(site.site_name));
+    if (entry != omitted_yaws_.end()) site.stage_yaw_radians = entry->second;
+  }
+  return layout;
 }
 
 const SiteLayout* LayoutStorage::find_site(std::string_view site_name) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -47,6 +48,9 @@ class LayoutStorage {
   explicit LayoutStorage(const CallerAbi& abi) : abi_(abi) {}
 
   const viewcast_site_layout* store_layout(const SpaceLayout& layout);
+  // A program of 0.5.0 or earlier has no stage_yaw_radians in its structs. Each site of its `layout` gets the yaw with
+  // which store_layout last saw that site.
+  [[nodiscard]] SpaceLayout restore_stage_yaws(SpaceLayout layout) const;
   // In the stored layout. Null if it lacks the site.
   [[nodiscard]] const SiteLayout* find_site(std::string_view site_name) const;
 
@@ -55,6 +59,7 @@ class LayoutStorage {
   SpaceLayout layout_;
   std::vector<viewcast_site_layout> sites_;
   std::vector<std::vector<viewcast_camera_layout>> cameras_;  // By index in sites_.
+  std::map<SiteId, float> omitted_yaws_;                      // Empty if the caller's structs have the yaw.
 };
 
 }  // namespace viewcast

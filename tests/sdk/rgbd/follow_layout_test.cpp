@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <numbers>
+
 #include "platform/security/authority.h"
 #include "support/loopback_gateway.h"
 #include "support/temporary_directory.h"
@@ -31,6 +33,9 @@ TEST(FollowLayoutTest, AFrameIsAtItsOwnSitesStageOrElseAtTheOrigin) {
   EXPECT_EQ(decode_x("lon/2"), 3);
   EXPECT_EQ(decode_x("london/0"), 5);
   EXPECT_EQ(decode_x("lo/0"), 0);
+  viewer.set_layout({{.site_name = "LoN-1", .stage = {3, 0, 0}, .stage_yaw_radians = std::numbers::pi_v<float> / 2}});
+  viewer.set_layout(viewer.get_layout());
+  EXPECT_NEAR(decode_x("lOn-1/2"), 2, 0.01);
 }
 
 }  // namespace

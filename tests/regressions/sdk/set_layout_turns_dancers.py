@@ -39,4 +39,4 @@ def check_pose():
     )
 
 
-run_case(check_pose, expected_failure="deterministic")
+run_case(check_pose)

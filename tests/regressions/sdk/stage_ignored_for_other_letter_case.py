@@ -34,4 +34,4 @@ def check_position():
     )
 
 
-run_case(check_position, expected_failure="deterministic")
+run_case(check_position)

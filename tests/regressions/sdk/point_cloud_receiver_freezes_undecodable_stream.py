@@ -57,4 +57,4 @@ def check_stale_points():
     return point_count == 0, "0 points", f"{point_count} points after {undecodable_count} undecodable frames"
 
 
-run_case(check_stale_points, expected_failure="deterministic")
+run_case(check_stale_points)
