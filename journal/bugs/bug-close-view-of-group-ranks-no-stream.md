@@ -6,5 +6,6 @@
   The viewer gets neither a frame nor a refusal.
 - **Cause.** A site's dancers share one set of samples, of which none may lie in the picture. A site with no weight gets
   no rank, although a dancer's bounding sphere is in view.
-- **Open.**
-- **Test.** `close_view_of_group_ranks_no_stream`.
+- **Fix.** If no camera of a site in view has a gain, the nearest of all its dancers in the picture gets all samples. If the
+  picture lies even between those, and its centre is on her trunk or head, her whole near side is weighted.
+- **Test.** `close_view_of_group_ranks_no_stream` and `CoverageRankerTest.RanksACloseOrNarrowViewOfEachDancerOfAGroup`.

@@ -171,6 +171,17 @@ void clip_to_picture(const Dancer& dancer, const Vector& position, const geometr
   }
 }
 
+bool is_trunk_on_ray(const Dancer& dancer, const Vector& position, const Vector& direction) {
+  constexpr double kTrunkRadiusMeters = 0.25;
+  const Vector offset = dancer.floor_position - position;
+  const double squared_floor_length = (direction.x * direction.x) + (direction.z * direction.z);
+  if (squared_floor_length == 0 || std::hypot(offset.x, offset.z) < kTrunkRadiusMeters) return false;
+  // The ray's nearest point to the dancer's vertical axis, relative to her floor position.
+  const double distance = ((offset.x * direction.x) + (offset.z * direction.z)) / squared_floor_length;
+  const Vector point = (direction * distance) - offset;
+  return distance > 0 && std::hypot(point.x, point.z) < kTrunkRadiusMeters && point.y > 0 && point.y < kHeightMeters;
+}
+
 void apply_occluder(const Dancer& dancer, const Vector& position, const Vector& occluder_position,
                     SampleValues& values) {
   // In the floor plane, with the eye at the origin.

@@ -40,6 +40,9 @@ void compute_view_weights(const Dancer& dancer, const geometry::Vector& position
 void clip_to_picture(const Dancer& dancer, const geometry::Vector& position, const geometry::Quaternion& orientation,
                      double half_width, double half_height, SampleValues& weights);
 
+// Whether the ray from `position` along `direction` enters the dancer's trunk or head from outside.
+bool is_trunk_on_ray(const Dancer& dancer, const geometry::Vector& position, const geometry::Vector& direction);
+
 // Scales the dancer's range of `values` by the probability that another dancer, at `occluder_position` on the floor, is
 // not in the line of sight from `position`.
 void apply_occluder(const Dancer& dancer, const geometry::Vector& position, const geometry::Vector& occluder_position,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <map>
+#include <numbers>
 #include <numeric>
 #include <utility>
 
@@ -48,26 +49,37 @@ void apply_occluders(const Dancer& dancer, const Vector& position, std::span<con
   }
 }
 
-// The distance to the nearest dancer whose bounding sphere meets the view's cone; infinite if there is none.
-double find_visible_distance(std::span<const Dancer> dancers, const Vector& position, const Vector& direction,
+// The distance to the dancer if her bounding sphere meets the view's cone, and otherwise infinity.
+double find_visible_distance(const Vector& floor_position, const Vector& position, const Vector& direction,
                              double half_angle_radians) {
-  double min_distance = std::numeric_limits<double>::infinity();
-  for (const Dancer& dancer : dancers) {
-    const Vector offset = dancer.floor_position + Vector{0, body_model::kCenterHeightMeters, 0} - position;
-    const double distance = compute_length(offset);
-    if (distance <= body_model::kBoundingRadiusMeters ||
-        std::acos(std::clamp(compute_cosine(offset, direction), -1.0, 1.0)) <
-            half_angle_radians + std::asin(body_model::kBoundingRadiusMeters / distance)) {
-      min_distance = std::min(min_distance, distance);
-    }
+  const Vector offset = floor_position + Vector{0, body_model::kCenterHeightMeters, 0} - position;
+  const double distance = compute_length(offset);
+  const bool is_visible = distance <= body_model::kBoundingRadiusMeters ||
+                          std::acos(std::clamp(compute_cosine(offset, direction), -1.0, 1.0)) <
+                              half_angle_radians + std::asin(body_model::kBoundingRadiusMeters / distance);
+  return is_visible ? distance : std::numeric_limits<double>::infinity();
+}
+
+void compute_picture_weights(const Dancer& dancer, const Viewpoint& viewpoint, SampleValues& weights) {
+  const Vector position = Vector::from_array(viewpoint.position);
+  const Quaternion orientation = Quaternion::from_array(viewpoint.orientation);
+  const double half_angle_radians = static_cast<double>(viewpoint.fov_radians) / 2;
+  compute_view_weights(dancer, position, orientation.rotate_vector(geometry::kForward), half_angle_radians, weights);
+  if (viewpoint.aspect_ratio > 0) {
+    const double half_height = std::tan(half_angle_radians) / std::hypot(1.0, viewpoint.aspect_ratio);
+    clip_to_picture(dancer, position, orientation, half_height * viewpoint.aspect_ratio, half_height, weights);
   }
-  return min_distance;
+}
+
+bool has_gain(const SampleValues& weights, const auto& cameras) {
+  return std::ranges::any_of(cameras,
+                             [&](const auto& camera) { return compute_gain(weights, camera.visibilities) > 0; });
 }
 
 }  // namespace
 
 CoverageRanker::Site CoverageRanker::make_site(const SiteLayout& layout) {
-  Site site{.name = layout.site_name};
+  Site site{.name = layout.site_name, .layout = layout};
   const auto positions = get_dancer_positions(layout);
   const size_t dancer_count = std::min(positions.size(), kMaxDancerCountPerSite);
   for (size_t index = 0; index < dancer_count; ++index) {
@@ -75,23 +87,31 @@ CoverageRanker::Site CoverageRanker::make_site(const SiteLayout& layout) {
                             .begin_index = index * kSampleCount / dancer_count,
                             .end_index = (index + 1) * kSampleCount / dancer_count});
   }
-  const SiteId site_id = make_site_id(site.name);
+  site.cameras = make_cameras(layout, site.dancers, site.dancers);
+  return site;
+}
+
+std::vector<CoverageRanker::Camera> CoverageRanker::make_cameras(const SiteLayout& layout,
+                                                                 std::span<const Dancer> dancers,
+                                                                 std::span<const Dancer> occluders) {
+  std::vector<Camera> cameras;
+  const SiteId site_id = make_site_id(layout.site_name);
   for (const CameraLayout& camera_layout : layout.cameras) {
     const Vector position = Vector::from_array(camera_layout.position);
     SampleValues visibilities{};
-    for (const Dancer& dancer : site.dancers) {
+    for (const Dancer& dancer : dancers) {
       compute_camera_visibilities(dancer, position, Quaternion::from_array(camera_layout.orientation),
                                   camera_layout.horizontal_fov_radians, camera_layout.vertical_fov_radians,
                                   visibilities);
-      apply_occluders(dancer, position, site.dancers, visibilities);
+      apply_occluders(dancer, position, occluders, visibilities);
     }
     Camera camera{.stream = {.site = site_id, .camera_index = camera_layout.camera_index}};
     std::ranges::transform(visibilities, camera.visibilities.begin(),
                            [](float visibility) { return static_cast<uint8_t>(visibility * kMaxVisibility); });
-    site.cameras.push_back(camera);
+    cameras.push_back(camera);
   }
-  std::ranges::stable_sort(site.cameras, {}, &Camera::stream);
-  return site;
+  std::ranges::stable_sort(cameras, {}, &Camera::stream);
+  return cameras;
 }
 
 void CoverageRanker::set_layout(const SpaceLayout& layout) {
@@ -121,14 +141,43 @@ bool CoverageRanker::set_late_sites(std::span<const SiteId> sites) {
   return true;
 }
 
+void CoverageRanker::weigh_close_up(const Viewpoint& viewpoint, VisibleSite& visible_site) {
+  const Vector position = Vector::from_array(viewpoint.position);
+  const Vector direction = Quaternion::from_array(viewpoint.orientation).rotate_vector(geometry::kForward);
+  const double half_angle_radians = static_cast<double>(viewpoint.fov_radians) / 2;
+  const Site& site = *visible_site.site;
+  double min_distance = std::numeric_limits<double>::infinity();
+  for (const auto& floor_position : get_dancer_positions(site.layout)) {
+    const Dancer dancer{.floor_position = Vector::from_array(floor_position), .end_index = kSampleCount};
+    const double distance = find_visible_distance(dancer.floor_position, position, direction, half_angle_radians);
+    if (distance >= min_distance) continue;
+    SampleValues weights{};
+    compute_picture_weights(dancer, viewpoint, weights);
+    const bool is_at_center = is_trunk_on_ray(dancer, position, direction);
+    if (!is_at_center && std::ranges::max(weights) == 0) continue;
+    std::vector<Camera> cameras = make_cameras(site.layout, {&dancer, 1}, site.dancers);
+    // Even these samples are too sparse for the picture, so the dancer's whole near side stands for it.
+    if (is_at_center && !has_gain(weights, cameras))
+      compute_view_weights(dancer, position, direction, std::numbers::pi, weights);
+    if (!has_gain(weights, cameras)) continue;
+    min_distance = distance;
+    visible_site.weights = weights;
+    visible_site.close_up = std::make_unique<Site>(Site{.cameras = std::move(cameras)});
+    visible_site.site = visible_site.close_up.get();
+  }
+}
+
 std::vector<CoverageRanker::VisibleSite> CoverageRanker::weigh_visible_sites(const Viewpoint& viewpoint) const {
   const Vector position = Vector::from_array(viewpoint.position);
-  const Quaternion orientation = Quaternion::from_array(viewpoint.orientation);
-  const Vector direction = orientation.rotate_vector(geometry::kForward);
+  const Vector direction = Quaternion::from_array(viewpoint.orientation).rotate_vector(geometry::kForward);
   const double half_angle_radians = static_cast<double>(viewpoint.fov_radians) / 2;
   std::vector<std::pair<double, size_t>> distances;
   for (size_t index = 0; index < sites_.size(); ++index) {
-    const double distance = find_visible_distance(sites_[index].dancers, position, direction, half_angle_radians);
+    double distance = std::numeric_limits<double>::infinity();
+    for (const auto& floor_position : get_dancer_positions(sites_[index].layout)) {
+      distance = std::min(
+          distance, find_visible_distance(Vector::from_array(floor_position), position, direction, half_angle_radians));
+    }
     if (std::isfinite(distance)) distances.emplace_back(distance, index);
   }
   std::ranges::sort(distances);
@@ -139,16 +188,14 @@ std::vector<CoverageRanker::VisibleSite> CoverageRanker::weigh_visible_sites(con
   for (const auto& [distance, index] : distances) visible_sites.push_back({.site = &sites_[index]});
   for (VisibleSite& visible_site : visible_sites) {
     for (const Dancer& dancer : visible_site.site->dancers) {
-      compute_view_weights(dancer, position, direction, half_angle_radians, visible_site.weights);
-      if (viewpoint.aspect_ratio > 0) {
-        const double half_height = std::tan(half_angle_radians) / std::hypot(1.0, viewpoint.aspect_ratio);
-        clip_to_picture(dancer, position, orientation, half_height * viewpoint.aspect_ratio, half_height,
-                        visible_site.weights);
-      }
+      compute_picture_weights(dancer, viewpoint, visible_site.weights);
       for (const VisibleSite& other : visible_sites) {
         apply_occluders(dancer, position, other.site->dancers, visible_site.weights);
       }
     }
+  }
+  for (VisibleSite& visible_site : visible_sites) {
+    if (!has_gain(visible_site.weights, visible_site.site->cameras)) weigh_close_up(viewpoint, visible_site);
     visible_site.uncovered_weights = visible_site.weights;
   }
   return visible_sites;

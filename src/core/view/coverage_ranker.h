@@ -9,6 +9,7 @@
 // the current ones, and the second orders them and favours their current ranks. See journal/coverage-ranker.md.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <set>
 
@@ -19,7 +20,7 @@ namespace viewcast {
 
 class CoverageRanker final : public Ranker {
  public:
-  // A site with more dancers is modelled by an evenly spaced subset.
+  // A site with more dancers is modelled by an evenly spaced subset, unless the picture shows none of its samples.
   static constexpr size_t kMaxDancerCountPerSite = 16;
   // Of the sites in view, only the nearest are ranked.
   static constexpr size_t kMaxVisibleSiteCount = 64;
@@ -41,11 +42,13 @@ class CoverageRanker final : public Ranker {
   };
   struct Site {
     std::string name;
+    SiteLayout layout;
     std::vector<body_model::Dancer> dancers;
     std::vector<Camera> cameras;
   };
   struct VisibleSite {
     const Site* site = nullptr;
+    std::unique_ptr<Site> close_up;  // If set, `site` points to it.
     body_model::SampleValues weights{};
     body_model::SampleValues uncovered_weights{};  // What the selected cameras leave of `weights`.
   };
@@ -58,6 +61,11 @@ class CoverageRanker final : public Ranker {
   };
 
   static Site make_site(const SiteLayout& layout);
+  static std::vector<Camera> make_cameras(const SiteLayout& layout, std::span<const body_model::Dancer> dancers,
+                                          std::span<const body_model::Dancer> occluders);
+  // A site's dancers share its samples, so a close or narrow picture can lie between them. This gives all samples to
+  // the nearest dancer in the picture, if there is one.
+  static void weigh_close_up(const Viewpoint& viewpoint, VisibleSite& visible_site);
   [[nodiscard]] std::vector<VisibleSite> weigh_visible_sites(const Viewpoint& viewpoint) const;
   [[nodiscard]] std::vector<Candidate> list_candidates(std::vector<VisibleSite>& visible_sites) const;
   // At most `count` candidates in greedy order. `is_incumbent(candidate, rank)` tells which ones hysteresis favours.

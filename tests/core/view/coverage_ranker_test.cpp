@@ -52,6 +52,33 @@ std::vector<StreamId> rank_once(const std::vector<SiteLayout>& sites, const View
   return ranker.rank_streams(viewpoint);
 }
 
+TEST(CoverageRankerTest, RanksACloseOrNarrowViewOfEachDancerOfAGroup) {
+  for (const size_t dancer_count : {1, 16, 20, 64}) {
+    SiteLayout site{.site_name = "a"};
+    for (uint16_t index = 0; index < 8; ++index) site.cameras.push_back(make_camera(index, 45.0F * index, 4));
+    const auto get_azimuth = [&](size_t index) {
+      return 360 * static_cast<float>(index) / static_cast<float>(dancer_count);
+    };
+    for (size_t index = 0; index < dancer_count; ++index) {
+      site.dancer_positions.push_back(make_camera(0, get_azimuth(index), 2).position);
+      site.dancer_positions.back()[1] = 0;
+    }
+    for (size_t index = 0; index < dancer_count; ++index) {
+      for (const float fov_radians : {0.05F, 0.2F, 0.5F}) {
+        // From a radius of 1 m, outward.
+        Viewpoint viewpoint = make_viewpoint(get_azimuth(index) + 180, 4, -1);
+        viewpoint.position[1] = 1.55F;
+        viewpoint.fov_radians = fov_radians;
+        viewpoint.aspect_ratio = 16.0F / 9;
+        EXPECT_THAT(rank_once({site}, viewpoint), Not(IsEmpty()))
+            << index << " of " << dancer_count << ", " << fov_radians;
+        viewpoint.position[1] = 2.2F;
+        EXPECT_THAT(rank_once({site}, viewpoint), IsEmpty()) << index << " of " << dancer_count << ", " << fov_radians;
+      }
+    }
+  }
+}
+
 TEST(CoverageRankerTest, IsTheDefaultAndTheReferenceFormulaIsAvailableByName) {
   EXPECT_NE(dynamic_cast<CoverageRanker*>(create_ranker("").get()), nullptr);
   EXPECT_NE(dynamic_cast<CoverageRanker*>(create_ranker("coverage").get()), nullptr);

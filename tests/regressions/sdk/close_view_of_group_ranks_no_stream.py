@@ -43,4 +43,4 @@ def check_close_views():
     return not indexes, "a stream for the view of each dancer", f"none for the dancers {indexes}"
 
 
-run_case(check_close_views, expected_failure="deterministic")
+run_case(check_close_views)
