@@ -11,11 +11,6 @@ namespace viewcast::gstreamer {
 // The depth-plus-colour payload. Its layers refine each other, so a buffer holds all delivered layers of a frame.
 inline constexpr const char* kRgbdMediaType = "application/x-viewcast-rgbd";
 
-inline bool is_rgbd_payload(std::span<const uint8_t> base_layer) {
-  constexpr std::array<uint8_t, 4> kMagic{'V', 'C', 'D', 'C'};
-  return base_layer.size() >= kMagic.size() && std::ranges::equal(base_layer.first(kMagic.size()), kMagic);
-}
-
 // Returns the media type in kSupportedCaps of a key frame, or null if it has none of those formats.
 inline const char* detect_media_type(std::span<const uint8_t> keyframe) {
   if (keyframe.size() < 6) return nullptr;

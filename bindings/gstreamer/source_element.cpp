@@ -53,21 +53,17 @@ class ViewerSession {
         post_message(element_, GST_MESSAGE_WARNING, std::string(event->stream) + " is refused: " + cause);
       }
       const std::span frames(event->frames, event->frame_count);
-      std::optional<viewcast_layer> layer;
-      const auto frame = std::ranges::find_if(frames, [&](const viewcast_frame& candidate) {
-        layer = selector_.select_layer({&candidate, 1});
-        return layer.has_value();
-      });
+      const auto selection = selector_.select_layers(frames);
       selector_.request_keyframes(viewer_, frames);
-      if (!layer) continue;
-      if (layer->payload_size == 0) return nullptr;
-      const std::vector<viewcast_layer> layers = get_layers(*frame);
-      if (is_rgbd_payload(get_bytes(layers[0]))) {
+      if (!selection) continue;
+      const viewcast_layer& layer = selection->layers[0];
+      if (layer.payload_size == 0) return nullptr;
+      if (has_rgbd_payload(*selection->frame)) {
         update_caps(kRgbdMediaType);
-        return create_buffer(layers, frame->capture_time_us);
+      } else if (layer.is_keyframe || !has_caps_) {
+        update_caps(detect_media_type(get_bytes(layer)));
       }
-      if (layer->is_keyframe || !has_caps_) update_caps(detect_media_type(get_bytes(*layer)));
-      return create_buffer({&*layer, 1}, frame->capture_time_us);
+      return create_buffer(selection->layers, selection->frame->capture_time_us);
     }
     return nullptr;
   }

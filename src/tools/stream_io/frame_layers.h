@@ -2,6 +2,7 @@
 #pragma once
 
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "viewcast/viewcast.hpp"
@@ -12,6 +13,11 @@ inline std::vector<viewcast_layer> get_layers(const viewcast_frame& frame) {
   std::vector<viewcast_layer> layers = {{frame.payload, frame.payload_size, frame.is_keyframe}};
   for (const viewcast_layer& layer : std::span(frame.upper_layers, frame.upper_layer_count)) layers.push_back(layer);
   return layers;
+}
+
+// Whether the frame has the depth-plus-colour payload, whose upper layers only refine those below them.
+inline bool has_rgbd_payload(const viewcast_frame& frame) {
+  return std::string_view(static_cast<const char*>(frame.payload), frame.payload_size).starts_with("VCDC");
 }
 
 // `frame` and each of its upper_layers have a contiguous `payload`, and `is_keyframe`.

@@ -40,10 +40,10 @@ class FrameWriter {
       selector_.request_keyframes(viewer, frames, layer_count_);
       return frame != nullptr;
     }
-    const std::optional<viewcast_layer> layer = selector_.select_layer(frames);
-    if (layer) write_layer(*layer, {});
+    const auto selection = selector_.select_layers(frames);
+    if (selection) write_payload(selection->layers, {});
     selector_.request_keyframes(viewer, frames);
-    return layer.has_value();
+    return selection.has_value();
   }
 
   // Throws the write errors that the kernel deferred.
@@ -59,17 +59,19 @@ class FrameWriter {
     layer_count_ = trim_undecodable_layers(layers, selector_.is_continuous() ? layer_count_ : 0);
     auto remaining_count = static_cast<uint16_t>(layer_count_);
     for (const viewcast_layer& layer : layers) {
-      write_layer(layer,
-                  {.version = 2, .remaining_layer_count = --remaining_count, .capture_time_us = frame.capture_time_us});
+      write_payload(
+          {&layer, 1},
+          {.version = 2, .remaining_layer_count = --remaining_count, .capture_time_us = frame.capture_time_us});
     }
   }
 
-  void write_layer(const viewcast_layer& layer, FrameHeader header) const {
+  // Writes the concatenation of `layers` as one payload.
+  void write_payload(std::span<const viewcast_layer> layers, FrameHeader header) const {
     if (path_.empty()) return;
-    header.payload_size = static_cast<uint32_t>(layer.payload_size);
-    header.is_keyframe = layer.is_keyframe;
+    for (const viewcast_layer& layer : layers) header.payload_size += static_cast<uint32_t>(layer.payload_size);
+    header.is_keyframe = layers[0].is_keyframe;
     if (format_ != OutputFormat::kRaw) write_bytes(&header, header.get_size());
-    write_bytes(layer.payload, layer.payload_size);
+    for (const viewcast_layer& layer : layers) write_bytes(layer.payload, layer.payload_size);
   }
 
   void write_bytes(const void* data, size_t size) const {

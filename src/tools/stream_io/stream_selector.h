@@ -1,4 +1,4 @@
-// Chooses one layer of one frame of each instant, so that a single decoder can decode the result.
+// Chooses one payload of one frame of each instant, so that a single decoder can decode the result.
 //
 // The choice is the highest layer of the best-ranked frame that is a key frame or follows the previous choice in its
 // track. The output therefore changes streams and layers, and resumes after a gap, only at key frames. It stays with a
@@ -6,6 +6,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -19,7 +20,12 @@ class StreamSelector {
  public:
   // Call it for every event of the viewer.
   void record_event(const viewcast_event& event) {
-    if (event.type == VIEWCAST_EVENT_VIEW_SENT) ranking_.assign(event.ranking, event.ranking + event.ranking_length);
+    if (event.type == VIEWCAST_EVENT_VIEW_SENT) {
+      if (rankings_.size() == kMaxViewCount) rankings_.erase(std::next(rankings_.begin()));
+      rankings_[event.view_id].assign(event.ranking, event.ranking + event.ranking_length);
+    }
+    if (event.type == VIEWCAST_EVENT_INSTANT && rankings_.contains(event.view_id))
+      rankings_.erase(rankings_.begin(), rankings_.find(event.view_id));
     if (event.type == VIEWCAST_EVENT_STREAM_STATUS && event.stream == stream_) {
       is_next_frame_expected_ = event.is_granted || is_transient_refusal(event);
     }
@@ -38,12 +44,19 @@ class StreamSelector {
       viewer.request_keyframe(frame.stream, index);
   }
 
+  struct Selection {
+    const viewcast_frame* frame = nullptr;
+    // Their concatenation is the decoder's input: one layer, or all layers of a depth-plus-colour payload.
+    std::vector<viewcast_layer> layers;
+  };
+
   // `frames` are in rank order.
-  std::optional<viewcast_layer> select_layer(std::span<const viewcast_frame> frames) {
+  std::optional<Selection> select_layers(std::span<const viewcast_frame> frames) {
     for (const viewcast_frame& frame : frames) {
       const std::vector<viewcast_layer> layers = get_layers(frame);
       for (size_t index = layers.size(); index-- > 0;) {
-        if (accept_layer(frame, index, layers[index].is_keyframe)) return layers[index];
+        if (accept_layer(frame, index, layers[index].is_keyframe))
+          return Selection{&frame, has_rgbd_payload(frame) ? layers : std::vector{layers[index]}};
       }
     }
     return std::nullopt;
@@ -61,9 +74,14 @@ class StreamSelector {
   [[nodiscard]] bool is_continuous() const { return is_continuous_; }
 
  private:
-  // Whether the chosen stream is expected to continue, and ranks above that of `frame`.
+  // More than the library keeps while no instant arrives.
+  static constexpr size_t kMaxViewCount = 256;
+
+  // Whether the chosen stream is expected to continue, and ranks above that of `frame` in the view in effect.
   [[nodiscard]] bool is_outranked(const viewcast_frame& frame) const {
-    return is_next_frame_expected_ && std::ranges::find(ranking_, stream_) < std::ranges::find(ranking_, frame.stream);
+    if (!is_next_frame_expected_ || rankings_.empty()) return false;
+    const std::vector<std::string>& ranking = rankings_.begin()->second;
+    return std::ranges::find(ranking, stream_) < std::ranges::find(ranking, frame.stream);
   }
 
   bool accept_layer(const viewcast_frame& frame, size_t layer_index, bool is_keyframe) {
@@ -80,7 +98,7 @@ class StreamSelector {
     return true;
   }
 
-  std::vector<std::string> ranking_;
+  std::map<uint64_t, std::vector<std::string>> rankings_;  // By view_id, from the view of the last instant on.
   std::string stream_;
   bool is_next_frame_expected_ = false;  // Of stream_.
   size_t layer_index_ = 0;

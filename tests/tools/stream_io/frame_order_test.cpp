@@ -89,6 +89,24 @@ TEST(FrameBacklogTest, AfterASkipAnUpperLayerWaitsForItsOwnKeyframe) {
   EXPECT_EQ(backlog.take_frame()->upper_layers.size(), 1);
 }
 
+TEST(StreamSelectorTest, RanksByTheViewOfTheInstant) {
+  const std::array ranking{"a/0", "b/0"};
+  const std::array<viewcast_frame, 2> frames{
+      {{.stream = "a/0", .is_keyframe = true}, {.stream = "b/0", .is_keyframe = true}}};
+  StreamSelector selector;
+  const auto is_selected = [&](uint64_t view_id, size_t index) {
+    selector.record_event({.type = VIEWCAST_EVENT_INSTANT, .view_id = view_id});
+    return selector.select_frame(std::span(frames).subspan(index, 1)) != nullptr;
+  };
+  selector.record_event(
+      {.type = VIEWCAST_EVENT_VIEW_SENT, .view_id = 1, .ranking = ranking.data(), .ranking_length = 2});
+  EXPECT_TRUE(is_selected(1, 0));
+  selector.record_event({.type = VIEWCAST_EVENT_VIEW_SENT, .view_id = 2, .ranking = &ranking[1], .ranking_length = 1});
+  EXPECT_FALSE(is_selected(1, 1));
+  EXPECT_TRUE(is_selected(1, 0));
+  EXPECT_TRUE(is_selected(2, 1));
+}
+
 TEST(StreamSelectorTest, TakesTheHighestLayerThatTheDecoderCanContinueWith) {
   StreamSelector selector;
   uint64_t sequence = 0;
@@ -99,8 +117,8 @@ TEST(StreamSelectorTest, TakesTheHighestLayerThatTheDecoderCanContinueWith) {
                                .is_keyframe = is_keyframe,
                                .upper_layers = upper_layers.data(),
                                .upper_layer_count = upper_layers.size()};
-    const auto layer = selector.select_layer({&frame, 1});
-    return layer ? static_cast<int>(layer->payload_size) : -1;
+    const auto selection = selector.select_layers({&frame, 1});
+    return selection ? static_cast<int>(selection->layers.at(0).payload_size) : -1;
   };
   EXPECT_EQ(select_layer(true, {{nullptr, 1, false}}), 0);
   EXPECT_EQ(select_layer(false, {{nullptr, 1, true}}), 1);

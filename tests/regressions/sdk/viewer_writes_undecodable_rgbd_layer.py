@@ -39,4 +39,4 @@ def check_output():
     )
 
 
-run_case(check_output, expected_failure="intermittent")
+run_case(check_output)
