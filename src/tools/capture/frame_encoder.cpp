@@ -19,6 +19,7 @@ ColorRegistration::ColorRegistration(const SensorModel& sensor, std::optional<in
     : sensor_(sensor),
       color_scale_(color_scale.value_or(select_color_scale(sensor))),
       rays_(sensor.depth.compute_rays()),
+      occlusion_map_(sensor),
       colors_(3 * rays_.size() * color_scale_ * color_scale_, kGrey) {}
 
 viewcast_rgbd_image ColorRegistration::register_colors(const DepthFrame& frame, const uint16_t* foreground_depths) {
@@ -28,11 +29,12 @@ viewcast_rgbd_image ColorRegistration::register_colors(const DepthFrame& frame, 
   // The two cameras look the same way, so a step within a depth pixel is a fixed step in the colour image.
   const Eigen::Vector2f step = sensor_.color.focal_length.cwiseQuotient(sensor_.depth.focal_length) / color_scale_;
   const Eigen::Vector2f first_offset = step * (static_cast<float>(1 - color_scale_) / 2);
+  if (!frame.colors.empty()) occlusion_map_.render_occluders(frame, rays_, depths_);
   for (size_t pixel = 0; pixel < depths_.size() && !frame.colors.empty(); ++pixel) {
     if (depths_[pixel] == 0) continue;
     const std::optional<Eigen::Vector2f> center =
         sensor_.find_color_pixel(rays_[pixel] * frame.get_depth_meters(pixel));
-    if (!center) {
+    if (!center || occlusion_map_.is_occluded(*center, frame.get_depth_meters(pixel))) {
       depths_[pixel] = 0;
       continue;
     }

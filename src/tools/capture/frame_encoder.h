@@ -2,6 +2,7 @@
 // encodes both.
 #pragma once
 
+#include "tools/capture/occlusion_map.h"
 #include "tools/capture/rig_file.h"
 #include "viewcast/rgbd.hpp"
 
@@ -13,8 +14,8 @@ class ColorRegistration {
   // Without a color_scale, it is 2 if the colour camera resolves at least 1.4 times as much as the depth camera.
   ColorRegistration(const SensorModel& sensor, std::optional<int> color_scale);
 
-  // A pixel outside the colour image becomes background. Without colours, all are grey. The image is valid until the
-  // next call.
+  // A pixel that is outside the colour image, or occluded in it, becomes background. Without colours, all are grey. The
+  // image is valid until the next call.
   viewcast_rgbd_image register_colors(const DepthFrame& frame, const uint16_t* foreground_depths);
 
   [[nodiscard]] const SensorModel& get_sensor() const { return sensor_; }
@@ -26,6 +27,7 @@ class ColorRegistration {
   SensorModel sensor_;
   int color_scale_;
   std::vector<Eigen::Vector3f> rays_;
+  OcclusionMap occlusion_map_;
   std::vector<uint16_t> depths_;
   std::vector<uint8_t> colors_;
 };

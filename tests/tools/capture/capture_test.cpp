@@ -37,6 +37,24 @@ TEST(ColorRegistrationTest, FollowsTheParallaxAndRemovesDepthsWithoutAColor) {
   EXPECT_THAT(std::span(static_cast<const uint16_t*>(image.depths), 4), ElementsAre(1000, 1000, 2000, 0));
 }
 
+TEST(ColorRegistrationTest, RemovesDepthsThatADancerOrTheRoomHidesFromTheColorCamera) {
+  const Lens lens{40, 1, {100, 100}, {19.5F, 0}};
+  DepthFrame frame{
+      .sensor = {lens, lens}, .depths = std::vector<uint16_t>(40, 5000), .colors = std::vector<uint8_t>(120)};
+  std::fill_n(&frame.depths[10], 10, 1000);
+  // The near pixels 10 to 19 shift by 10, and the far ones by 2. So the near ones hide the far pixels 20 to 27.
+  frame.sensor.depth_to_color_translation = {0.1F, 0, 0};
+  ColorRegistration registration(frame.sensor, std::nullopt);
+  for (const uint16_t near_depth : {1000, 0}) {
+    std::vector<uint16_t> foreground = frame.depths;
+    std::fill_n(&foreground[10], 10, near_depth);
+    const auto* depths = static_cast<const uint16_t*>(registration.register_colors(frame, foreground.data()).depths);
+    EXPECT_TRUE(std::equal(depths, depths + 20, foreground.begin()));
+    EXPECT_THAT(std::span(depths + 20, 8), testing::Each(0));
+    EXPECT_THAT(std::span(depths + 29, 9), testing::Each(5000));
+  }
+}
+
 TEST(ColorRegistrationTest, KeepsTheResolutionOfAFinerColorCamera) {
   const DepthFrame frame = make_frame({8, 2, {20, 20}, {3.5F, 0.5F}});
   ColorRegistration registration(frame.sensor, std::nullopt);

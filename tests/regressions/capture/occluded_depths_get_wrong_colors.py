@@ -48,4 +48,4 @@ def check_colors():
     )
 
 
-run_case(check_colors, expected_failure="intermittent")
+run_case(check_colors)
