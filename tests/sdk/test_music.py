@@ -109,6 +109,7 @@ class FileTest(SiteTestCase):
         # A variable rate without a Xing header. Its first frames are larger than the silent rest.
         write_tone(directory / "old.mp3", 1000, 44_100, 2, "-af", "apad=pad_dur=18", "-q:a", "0", "-write_xing", "0")
         (directory / "empty.wav").touch()
+        (directory / "text.mp3").write_text("<html>Not found</html>\n" * 100)
         write_tone(directory / "radio.ogg", 1000, 22_050, 1)
         with (directory / "radio.ogg").open("ab") as chain:
             chain.write((directory / "c.ogg").read_bytes())
@@ -124,8 +125,10 @@ class FileTest(SiteTestCase):
             wait_for_tone(path, 300 + 100 * index, receiver)
         self.assertIn("is not a time in seconds since 1970", run_command("play", "--at", "20:00")[1])
         self.assertRegex(run_command("load", "old")[1], r"of 0:20.[01]$")
+        self.assertRegex(run_command("load", "phone")[1], r"of 0:01.[01]$")
+        self.assertRegex(run_command("load", "radio")[1], r"of 0:21.[01]$")
         self.assertEqual([run_command(*command)[0] for command in (["load", "e"], ["play"])], [0, 0])
-        for name in ("phone", "empty", "radio"):
+        for name in ("empty", "text"):
             exit_code, text = run_command("load", name)
             self.assertEqual(exit_code, 2)
             self.assertIn("convert it with `ffmpeg", text)

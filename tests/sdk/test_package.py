@@ -107,6 +107,11 @@ class InstallationTest(unittest.TestCase):
             for name in ("create_simulated_security_provider", "viewcast::testbed::", "Simulation::"):
                 self.assertEqual(name in symbols, is_expected, f"{name} in {program}")
 
+    def test_only_the_music_player_loads_the_media_libraries(self):
+        for program, is_expected in (("viewcast", False), ("viewcast-music", True)):
+            libraries = run_program("readelf", "--dynamic", self.executable.with_name(program)).stdout
+            self.assertEqual("libavcodec" in libraries, is_expected, program)
+
     def test_new_certificates_pass_strict_verification(self):
         site = self.start_site()
         authority = site.directory / "space/authority.pem"

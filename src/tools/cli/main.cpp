@@ -1,5 +1,5 @@
-// The viewcast executable. It passes the measurement commands to viewcast-lab, and those for depth cameras to
-// viewcast-capture. Both are in its own directory.
+// The viewcast executable. It passes the measurement commands to viewcast-lab, those for depth cameras to
+// viewcast-capture, and the music player to viewcast-music. All are in its own directory.
 #include <fmt/core.h>
 #include <unistd.h>
 
@@ -59,13 +59,17 @@ bool is_capture_command(std::span<char*> arguments) {
          (get_argument(1) == "calibration" && (action == "markers" || action == "snapshot" || action == "solve"));
 }
 
-// The program has the name of its package. Returns only on failure.
-int execute_program(const char* name, char** arguments) {
+bool is_player_command(std::span<char*> arguments) {
+  return arguments.size() > 2 && std::string_view(arguments[1]) == "music" && std::string_view(arguments[2]) == "serve";
+}
+
+// By default, the program has the name of its package. Returns only on failure.
+int execute_program(const char* name, char** arguments, const char* package_name = nullptr) {
   std::string path = std::filesystem::read_symlink("/proc/self/exe").replace_filename(name);
   arguments[0] = path.data();
   execv(path.c_str(), arguments);
-  fmt::print(stderr, "viewcast: this command needs the package {}: cannot execute {}: {}\n", name, path,
-             std::strerror(errno));
+  fmt::print(stderr, "viewcast: this command needs the package {}: cannot execute {}: {}\n",
+             package_name != nullptr ? package_name : name, path, std::strerror(errno));
   return 1;
 }
 
@@ -86,5 +90,7 @@ int main(int argument_count, char** arguments) {
   const std::span argument_list(arguments, argument_count);
   if (viewcast::is_lab_command(argument_list)) return viewcast::execute_program("viewcast-lab", arguments);
   if (viewcast::is_capture_command(argument_list)) return viewcast::execute_program("viewcast-capture", arguments);
+  if (viewcast::is_player_command(argument_list))
+    return viewcast::execute_program("viewcast-music", arguments, "viewcast");
   return viewcast::run_command_line(argument_count, arguments);
 }

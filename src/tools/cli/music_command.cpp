@@ -1,11 +1,10 @@
-// viewcast music serve, and the subcommands that control it.
+// The subcommands that control `viewcast music serve`.
 #include <fmt/format.h>
 
 #include <algorithm>
 
-#include "tools/command_line/client_options.h"
+#include "tools/command_line/command.h"
 #include "tools/music/music_commands.h"
-#include "tools/takes/take_clients.h"
 
 namespace viewcast {
 namespace {
@@ -21,30 +20,6 @@ struct ControlOptions {
   std::optional<double> time_s;
   std::vector<std::optional<std::string>> values;
 };
-
-void add_serve_command(CLI::App& group) {
-  auto options = std::make_shared<music::ServeOptions>();
-  CLI::App* command = group.add_subcommand("serve", "Run the player, which publishes the track SITE/music");
-  command->add_option("PATH", options->paths, "WAV, AIFF, FLAC, MP3 or Ogg files, or directories of them")
-      ->required()
-      ->check(CLI::ExistingPath);
-  add_connection_options(*command, options->connection.gateway_addresses, options->connection.credential_path);
-  command->add_option("--viewer-credential", options->viewer_credential_path,
-                      "A viewer's credential, to obey pages and OSC bridges too");
-  command->add_option("--listen", options->listen_address, "HOST:PORT or PORT. Whoever reaches it controls the music")
-      ->capture_default_str();
-  command->add_option("--kbps", options->kilobits_per_second, "The rate of Opus")
-      ->check(CLI::Range(16, 510))
-      ->capture_default_str();
-  command
-      ->add_option("--lead-ms", options->lead_ms,
-                   "From a command to its sound; by default the space's deadline plus 200")
-      ->check(CLI::Range(50, 2000));
-  command->callback([options] {
-    takes::check_track_credential(options->connection.credential_path, "music");
-    serve_music(*options);
-  });
-}
 
 // Returns the error of --at, or nothing.
 std::string check_epoch_time(std::string text) {
@@ -83,7 +58,8 @@ void add_control_command(CLI::App& group, std::string name, const char* descript
 const CommandRegistration kRegistration([](CLI::App& application) {
   CLI::App& group =
       *application.add_subcommand("music", "Play a piece in every studio at the same time")->require_subcommand(1);
-  add_serve_command(group);
+  // main() passes it to viewcast-music. It is listed here for --help.
+  group.add_subcommand("serve", "Run the player, which publishes the track SITE/music");
   add_control_command(group, "load", "Select a piece, paused at its start",
                       {{"PIECE", "Its file's name, or its number", true}});
   add_control_command(group, "play", "Start from the present position");

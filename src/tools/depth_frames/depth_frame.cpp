@@ -24,6 +24,17 @@ uint16_t average_readings(std::vector<uint16_t>& readings) {
 
 }  // namespace
 
+bool Lens::has_aspect_ratio(int other_width, int other_height) const {
+  return std::abs((static_cast<double>(other_width) * height / other_height / width) - 1) <= 0.02;
+}
+
+Lens Lens::resize_image(int new_width, int new_height) const {
+  const Eigen::Array2f scale =
+      Eigen::Array2i(new_width, new_height).cast<float>() / Eigen::Array2i(width, height).cast<float>();
+  return {new_width, new_height, focal_length.array() * scale, (principal_point.array() + 0.5F) * scale - 0.5F,
+          distortion};
+}
+
 std::optional<Eigen::Vector2f> Lens::project_point(const Eigen::Vector3f& point) const {
   if (!(point.z() > 0)) return std::nullopt;
   const Eigen::Vector2f ray = point.head<2>() / point.z();

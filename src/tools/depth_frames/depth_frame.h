@@ -21,6 +21,10 @@ struct Lens {
 
   bool operator==(const Lens&) const = default;
   [[nodiscard]] size_t get_pixel_count() const { return static_cast<size_t>(width) * static_cast<size_t>(height); }
+  // Within 2%.
+  [[nodiscard]] bool has_aspect_ratio(int other_width, int other_height) const;
+  // The same lens for an image that was scaled to another size.
+  [[nodiscard]] Lens resize_image(int new_width, int new_height) const;
   // Empty if the point is outside the image.
   [[nodiscard]] std::optional<Eigen::Vector2f> project_point(const Eigen::Vector3f& point) const;
   // The point at a depth of 1 of each pixel; NaN where the distortion has no inverse.

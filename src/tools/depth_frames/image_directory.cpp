@@ -5,26 +5,27 @@
 #include <map>
 #include <ranges>
 #include <regex>
-#include <sstream>
 
 #include "core/base/error.h"
-#include "platform/files/read_file.h"
+#include "platform/log/log.h"
 #include "tools/depth_frames/image_file.h"
-#include "tools/depth_frames/sensor_json.h"
+#include "tools/depth_frames/intrinsics_file.h"
 
 namespace viewcast::capture {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kMaxIntrinsicsFileSize = 1 << 20;
-
 using NumberedFiles = std::map<double, fs::path>;
 
 struct Listing {
   std::vector<fs::path> depth_paths;
   std::vector<fs::path> color_paths;
+  // Images whose names do not tell their kind, by their names without long numbers. Decoding one image of each
+  // entry is enough.
+  std::map<std::string, std::vector<fs::path>> unclassified_paths;
   std::vector<fs::path> intrinsics_files;
+  std::vector<fs::path> color_intrinsics_files;
   bool has_tum_index = false;
 };
 
@@ -72,23 +73,51 @@ NumberedFiles number_files(const std::vector<fs::path>& paths) {
   return files;
 }
 
+enum class ImageKind : uint8_t { kUnknown, kDepth, kColor };
+
+// The file's own name decides before that of its directory. A name with both words, such as aligned_depth_to_color or
+// color_aligned_to_depth, does not tell.
+ImageKind classify_name(const fs::path& name) {
+  static const std::regex kColor("colou?r|rgb(?![-_]?d([^a-z]|$))");
+  for (const std::string& part : {name.filename().string(), name.parent_path().string()}) {
+    const bool is_depth = part.find("depth") != std::string::npos;
+    const bool is_color = std::regex_search(part, kColor);
+    if (is_depth && is_color) break;
+    if (is_depth || is_color) return is_depth ? ImageKind::kDepth : ImageKind::kColor;
+  }
+  return ImageKind::kUnknown;
+}
+
+// The first readable image decides.
+bool is_depth_series(const std::vector<fs::path>& paths) {
+  for (const fs::path& path : paths) {
+    try {
+      return has_depth_format(path);
+    } catch (const InputError&) {
+      continue;  // Loading the image reports the error.
+    }
+  }
+  return false;
+}
+
 void add_file(const fs::path& directory, const fs::path& path, Listing& listing) {
   static const std::regex kIntrinsics(R"((intrinsic|cam_k|camera_param)[^/]*\.(json|txt)$)");
-  static const std::regex kImage(R"(\.(png|jpe?g|bmp|ppm|pgm|tiff?|exr|npy)$)");
+  static const std::regex kImage(R"(\.(png|jpe?g|bmp|ppm|pgm|tiff?|webp|exr|npy)$)");
   static const std::regex kIgnored(
       R"((^|/)\.|(^|[^a-z])(masks?|labels?|ir|infrared|conf(idence)?|poses?|vis|colormap)[^a-z])");
+  static const std::regex kFrameNumber(R"(\d{3,}(?=[^/]*$))");
   const std::string name = convert_to_lowercase(path.lexically_relative(directory).string());
   listing.has_tum_index |= name == "depth.txt";
   if (std::regex_search(name, kIgnored)) return;
-  if (std::regex_search(name, kIntrinsics) && name.find("color") == std::string::npos)
-    listing.intrinsics_files.push_back(path);
+  const ImageKind kind = classify_name(name);
+  if (std::regex_search(name, kIntrinsics))
+    (kind == ImageKind::kColor ? listing.color_intrinsics_files : listing.intrinsics_files).push_back(path);
   if (!std::regex_search(name, kImage)) return;
-  // The file's own name decides before that of its directory.
-  const auto find_last = [&](const char* word) { return name.rfind(word) + 1; };
-  const size_t color_position = std::max({find_last("color"), find_last("colour"), find_last("rgb")});
-  const bool is_depth = find_last("depth") != color_position ? find_last("depth") > color_position
-                                                             : name.ends_with(".npy") || is_16_bit_image(path);
-  (is_depth ? listing.depth_paths : listing.color_paths).push_back(path);
+  if (kind == ImageKind::kUnknown) {
+    listing.unclassified_paths[std::regex_replace(name, kFrameNumber, "")].push_back(path);
+  } else {
+    (kind == ImageKind::kDepth ? listing.depth_paths : listing.color_paths).push_back(path);
+  }
 }
 
 Listing list_directory(const fs::path& directory) {
@@ -102,6 +131,8 @@ Listing list_directory(const fs::path& directory) {
       throw InputError(fmt::format("{}: expected at most {} files", directory.string(), ImageDirectory::kMaxFileCount));
     if (entry->is_regular_file()) add_file(directory, entry->path(), listing);
   }
+  for (const auto& [name, paths] : listing.unclassified_paths)
+    std::ranges::copy(paths, std::back_inserter(is_depth_series(paths) ? listing.depth_paths : listing.color_paths));
   if (listing.depth_paths.empty()) {
     throw InputError(
         fmt::format("{}: found no depth image; expected 16-bit PNG or NumPy files in the directory or in "
@@ -122,33 +153,15 @@ std::optional<fs::path> find_color_file(const NumberedFiles& color_files, double
   return nearest->second;
 }
 
-// A text file holds a matrix of 3 by 3 or 4 by 4 numbers, as numpy.savetxt, MATLAB or a spreadsheet writes it.
-nlohmann::json load_intrinsics(const fs::path& path) {
-  const std::string text = read_file(path, kMaxIntrinsicsFileSize);
-  if (convert_to_lowercase(path.extension()) == ".json") return parse_json(text, path.string());
-  reject_utf16(text, path.string());
-  std::string values;
-  std::istringstream lines(text.substr(text.starts_with("\xEF\xBB\xBF") ? 3 : 0));
-  for (std::string line; std::getline(lines, line);) values += line.substr(0, line.find('#')) + ' ';
-  std::ranges::replace(values, ',', ' ');
-  std::istringstream input(values);
-  std::vector<double> numbers{std::istream_iterator<double>(input), {}};
-  if (numbers.size() == 16) {
-    numbers.resize(11);
-    numbers.erase(numbers.begin() + 7);
-    numbers.erase(numbers.begin() + 3);
-  }
-  if (numbers.size() != 9 || !input.eof())
-    throw InputError(fmt::format("{}: expected a camera matrix of 3 by 3 or 4 by 4 numbers", path.string()));
-  return {{"intrinsic_matrix", numbers}};
-}
-
 fs::path select_intrinsics_file(const DirectoryOptions& options, const Listing& listing) {
   if (!options.intrinsics_file.empty()) return options.intrinsics_file;
-  if (listing.intrinsics_files.size() == 1) return listing.intrinsics_files[0];
+  // Depths that are registered to the colours have the colour camera's lens.
+  const std::vector<fs::path>& files =
+      listing.intrinsics_files.empty() ? listing.color_intrinsics_files : listing.intrinsics_files;
+  if (files.size() == 1) return files[0];
   throw InputError(fmt::format(R"({}: found {} intrinsics files, expected 1; set intrinsics_file, or write )"
                                R"(intrinsics.json as {{"fx": 525, "fy": 525, "cx": 319.5, "cy": 239.5}})",
-                               options.path.string(), listing.intrinsics_files.size()));
+                               options.path.string(), files.size()));
 }
 
 template <typename Sample>
@@ -189,21 +202,25 @@ ImageDirectory::ImageDirectory(const DirectoryOptions& options) {
                                  color_files.begin()->second.string()));
   }
 
-  JsonField::Document document{.file_name = select_intrinsics_file(options, listing).string()};
-  nlohmann::json json = load_intrinsics(document.file_name);
-  if (!json.is_object()) throw InputError(fmt::format("{}: expected a JSON object", document.file_name));
+  const fs::path intrinsics_file = select_intrinsics_file(options, listing);
   const Image<uint16_t> depth_image = load_depth_image(pairs_[0].depth_path);
-  json.emplace("width", depth_image.width);
-  json.emplace("height", depth_image.height);
+  ImageFormat format{.depth_size = {depth_image.width, depth_image.height},
+                     .depth_unit_meters = options.depth_unit_meters};
   if (!pairs_[0].color_path.empty()) {
     const Image<uint8_t> color_image = load_color_image(pairs_[0].color_path);
-    json.emplace("color_width", color_image.width);
-    json.emplace("color_height", color_image.height);
+    format.color_size.emplace(color_image.width, color_image.height);
   }
-  if (listing.has_tum_index) json.emplace("depth_scale", 5000);
-  if (options.depth_unit_meters) json["depth_unit_meters"] = *options.depth_unit_meters;
-  if (depth_image.is_in_millimeters) json["depth_unit_meters"] = 0.001;
-  sensor_ = read_sensor_model(JsonField(json, "", document));
+  if (listing.has_tum_index) format.default_depth_scale = 5000;
+  if (depth_image.is_in_millimeters) format.depth_unit_meters = 0.001;
+  sensor_ = load_sensor_model(intrinsics_file, format);
+  const bool is_registered = sensor_.color == sensor_.depth.resize_image(sensor_.color.width, sensor_.color.height);
+  if (options.intrinsics_file.empty() && format.color_size && is_registered &&
+      !listing.color_intrinsics_files.empty()) {
+    write_log_line(
+        "viewcast: warning: {}: the depths are taken as registered to the colours, so both have the lens of {}; "
+        "if they are not, set intrinsics_file to a JSON file with the depth camera's lens and a color_matrix",
+        options.path.string(), intrinsics_file.string());
+  }
   static_cast<void>(load_frame(0));
 }
 

@@ -1,8 +1,8 @@
 // A recording that is stored as depth and colour images. docs/capture.md lists the layouts that it recognizes.
 //
-// A file is a depth image if its relative path contains "depth", or else if it is a 16-bit PNG. The other images are
-// colour images, except masks and infrared images. The last number in a file's name orders it. Images are paired by
-// equal numbers, or by the nearest one if the numbers are timestamps.
+// The words "depth", "color" and "rgb" in a file's relative path tell its kind, or else its pixel format does. Masks
+// and infrared images are ignored. The last number in a file's name orders it. Images are paired by equal numbers, or
+// by the nearest one if the numbers are timestamps.
 #pragma once
 
 #include <filesystem>

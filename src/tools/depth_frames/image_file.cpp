@@ -1,108 +1,130 @@
 #include "tools/depth_frames/image_file.h"
 
 #include <fmt/format.h>
-#include <stb_image.h>
 
-#include <cmath>
-#include <cstring>
-#include <regex>
+extern "C" {
+#include <libavutil/imgutils.h>
+#include <libavutil/pixdesc.h>
+#include <libswscale/swscale.h>
+}
 
 #include "core/base/error.h"
 #include "platform/files/read_file.h"
+#include "tools/depth_frames/numpy_array.h"
 #include "tools/depth_frames/sensor_json.h"
+#include "tools/media/media_decoder.h"
 
 namespace viewcast::capture {
 namespace {
 
-constexpr size_t kMaxImageFileSize = size_t{256} << 20;
+namespace fs = std::filesystem;
 
-template <typename Sample>
-Image<Sample> decode_image(const std::filesystem::path& path, const std::string& content, auto decode,
-                           int channel_count) {
-  const auto* bytes = reinterpret_cast<const stbi_uc*>(content.data());
-  const auto size = static_cast<int>(content.size());
-  Image<Sample> image;
-  int file_channel_count = 0;
-  if (stbi_info_from_memory(bytes, size, &image.width, &image.height, &file_channel_count) == 0)
-    throw InputError(fmt::format("{}: expected a PNG, JPEG, BMP or PPM image", path.string()));
-  if (std::max(image.width, image.height) > kMaxImageSide) {
+constexpr size_t kMaxImageFileSize = size_t{256} << 20;
+constexpr std::string_view kPngSignature = "\x89PNG";
+constexpr std::pair<std::string_view, AVCodecID> kSignatures[] = {
+    {kPngSignature, AV_CODEC_ID_PNG}, {"\xFF\xD8", AV_CODEC_ID_MJPEG}, {"BM", AV_CODEC_ID_BMP},
+    {"P", AV_CODEC_ID_PPM},           {"II", AV_CODEC_ID_TIFF},        {"MM", AV_CODEC_ID_TIFF},
+    {"RIFF", AV_CODEC_ID_WEBP}};
+
+using Frame = media::Handle<AVFrame, av_frame_free>;
+
+Frame decode_image(const fs::path& path, std::string_view content) {
+  const auto* format =
+      std::ranges::find_if(kSignatures, [&](const auto& entry) { return content.starts_with(entry.first); });
+  if (format == std::end(kSignatures))
+    throw InputError(fmt::format("{}: expected a PNG, JPEG, BMP, PPM, TIFF or WebP image", path.string()));
+  // The strict mode would refuse a TIFF file for any unknown tag, so only the log tells of its damage.
+  const bool is_strict = format->second != AV_CODEC_ID_TIFF;
+  const uint64_t initial_error_count = media::get_logged_error_count();
+  media::Decoder decoder(format->second, [&](AVCodecContext& context) {
+    context.err_recognition = is_strict ? AV_EF_EXPLODE : 0;
+    context.max_pixels = int64_t{2} * kMaxImageSide * kMaxImageSide;  // It counts the padding of rows.
+    return 0;
+  });
+  const media::Handle<AVPacket, av_packet_free> packet(media::check_allocation(av_packet_alloc()));
+  if (av_new_packet(packet.get(), static_cast<int>(content.size())) < 0) throw std::bad_alloc();
+  std::ranges::copy(content, packet->data);
+  Frame image;
+  const int result = decoder.decode_packet(
+      packet.get(), [&](const AVFrame& frame) { image.reset(media::check_allocation(av_frame_clone(&frame))); });
+  if (!image || (!is_strict && media::get_logged_error_count() > initial_error_count)) {
+    throw InputError(fmt::format("{}: the image is damaged, or exceeds {} pixels on a side: {}", path.string(),
+                                 kMaxImageSide, media::format_error(result < 0 ? result : AVERROR_INVALIDDATA)));
+  }
+  if (std::max(image->width, image->height) > kMaxImageSide) {
     throw InputError(fmt::format("{}: the image has {} by {} pixels, expected at most {} on each side", path.string(),
-                                 image.width, image.height, kMaxImageSide));
+                                 image->width, image->height, kMaxImageSide));
   }
-  if (channel_count == 1 && (file_channel_count != 1 || stbi_is_16_bit_from_memory(bytes, size) == 0)) {
-    throw InputError(
-        fmt::format("{}: expected a 16-bit PNG with one channel; an 8-bit or colour-mapped picture does "
-                    "not hold the depths",
-                    path.string()));
-  }
-  const std::unique_ptr<Sample, void (*)(void*)> samples(
-      decode(bytes, size, &image.width, &image.height, &file_channel_count, channel_count), stbi_image_free);
-  if (!samples) throw InputError(fmt::format("{}: the image is damaged: {}", path.string(), stbi_failure_reason()));
-  image.samples.assign(samples.get(),
-                       samples.get() + (static_cast<size_t>(image.width) * image.height * channel_count));
   return image;
 }
 
-template <typename Value>
-void convert_to_millimeters(const std::filesystem::path& path, std::string_view values, std::vector<uint16_t>& depths) {
-  constexpr Value kMaxMeters = 65;
-  bool has_near_depth = false;
-  bool has_far_depth = false;
-  for (size_t pixel = 0; pixel < depths.size(); ++pixel) {
-    Value meters = 0;
-    std::memcpy(&meters, &values[pixel * sizeof(Value)], sizeof(Value));
-    if (meters > 0 && meters < kMaxMeters) depths[pixel] = static_cast<uint16_t>(std::lround(meters * 1000));
-    has_near_depth |= depths[pixel] != 0;
-    has_far_depth |= std::isfinite(meters) && meters >= kMaxMeters;
-  }
-  if (has_far_depth && !has_near_depth) {
-    throw InputError(fmt::format(
-        "{}: every depth is at least {} m; a floating-point array holds metres, so save millimetres as uint16",
-        path.string(), kMaxMeters));
-  }
+const AVPixFmtDescriptor& get_pixel_format(const AVFrame& frame) {
+  return *av_pix_fmt_desc_get(static_cast<AVPixelFormat>(frame.format));
 }
 
-// Version 1 of the format, which numpy.save writes for such arrays: 10 bytes, a line of Python, and the values.
-Image<uint16_t> decode_numpy_array(const std::filesystem::path& path, const std::string& content) {
-  static const std::regex kHeader(
-      R"(\{'descr': '<(u2|f4|f8)', 'fortran_order': False, 'shape': \((\d{1,4}), (\d{1,4})(, 1)?\), \} *\n)");
-  constexpr size_t kPrefixSize = 10;
-  const std::string header = content.substr(std::min(kPrefixSize, content.size()), 256);
-  std::smatch match;
-  if (!content.starts_with("\x93NUMPY\x01") ||
-      !std::regex_search(header, match, kHeader, std::regex_constants::match_continuous))
+bool is_deep_grey(const AVFrame& frame) {
+  // The second component is alpha.
+  return get_pixel_format(frame).nb_components <= 2 && get_pixel_format(frame).comp[0].depth > 8;
+}
+
+template <typename Sample>
+Image<Sample> convert_image(const fs::path& path, const AVFrame& frame, AVPixelFormat format) {
+  const Frame output(media::check_allocation(av_frame_alloc()));
+  output->width = frame.width;
+  output->height = frame.height;
+  output->format = format;
+  const std::unique_ptr<SwsContext, decltype(&sws_freeContext)> context(
+      sws_getContext(frame.width, frame.height, static_cast<AVPixelFormat>(frame.format), frame.width, frame.height,
+                     format, SWS_BILINEAR | SWS_ACCURATE_RND | SWS_FULL_CHR_H_INT, nullptr, nullptr, nullptr),
+      sws_freeContext);
+  if (!context || av_frame_get_buffer(output.get(), 0) < 0 || sws_scale_frame(context.get(), output.get(), &frame) < 0)
     throw InputError(
-        fmt::format("{}: expected a two-dimensional NumPy array of uint16, float32 or float64", path.string()));
-  Image<uint16_t> image{
-      .width = std::stoi(match[3]), .height = std::stoi(match[2]), .is_in_millimeters = match[1] != "u2"};
-  const std::string_view values = std::string_view(content).substr(kPrefixSize + match.length());
-  const size_t pixel_count = static_cast<size_t>(image.width) * image.height;
-  const size_t value_size = std::stoul(match.str(1).substr(1));
-  if (pixel_count == 0 || values.size() != pixel_count * value_size)
-    throw InputError(fmt::format("{}: the size of the file does not match the array's shape", path.string()));
-  image.samples.resize(pixel_count);
-  if (value_size == sizeof(uint16_t)) std::memcpy(image.samples.data(), values.data(), values.size());
-  if (value_size == sizeof(float)) convert_to_millimeters<float>(path, values, image.samples);
-  if (value_size == sizeof(double)) convert_to_millimeters<double>(path, values, image.samples);
+        fmt::format("{}: cannot convert the pixel format {}", path.string(), get_pixel_format(frame).name));
+  const int size = av_image_get_buffer_size(format, frame.width, frame.height, 1);
+  Image<Sample> image{frame.width, frame.height, std::vector<Sample>(size / sizeof(Sample))};
+  av_image_copy_to_buffer(reinterpret_cast<uint8_t*>(image.samples.data()), size, std::data(output->data),
+                          std::data(output->linesize), format, frame.width, frame.height, 1);
   return image;
 }
 
 }  // namespace
 
-Image<uint16_t> load_depth_image(const std::filesystem::path& path) {
+Image<uint16_t> load_depth_image(const fs::path& path) {
   const std::string content = read_file(path, kMaxImageFileSize);
-  if (path.extension() == ".npy") return decode_numpy_array(path, content);
-  if (!content.starts_with("\x89PNG"))
+  if (content.starts_with(kNumpySignature)) return decode_numpy_array(path, content);
+  // The other formats can scale their samples, or hold signed or floating-point ones.
+  if (!content.starts_with(kPngSignature))
     throw InputError(fmt::format("{}: expected a 16-bit PNG or a NumPy array as the depth image", path.string()));
-  return decode_image<uint16_t>(path, content, stbi_load_16_from_memory, 1);
+  const Frame frame = decode_image(path, content);
+  if (!is_deep_grey(*frame)) {
+    throw InputError(
+        fmt::format("{}: expected a 16-bit PNG with one channel; an 8-bit or colour-mapped picture does "
+                    "not hold the depths",
+                    path.string()));
+  }
+  Image<uint16_t> image{frame->width, frame->height,
+                        std::vector<uint16_t>(static_cast<size_t>(frame->width) * frame->height)};
+  std::array<const uint8_t*, 4> planes{frame->data[0]};
+  for (int y = 0; y < image.height; ++y) {
+    av_read_image_line(&image.samples[static_cast<size_t>(y) * image.width], planes.data(), std::data(frame->linesize),
+                       &get_pixel_format(*frame), 0, y, 0, image.width, 0);
+  }
+  return image;
 }
 
-Image<uint8_t> load_color_image(const std::filesystem::path& path) {
-  return decode_image<uint8_t>(path, read_file(path, kMaxImageFileSize), stbi_load_from_memory, 3);
+Image<uint8_t> load_color_image(const fs::path& path) {
+  const Frame frame = decode_image(path, read_file(path, kMaxImageFileSize));
+  if (get_pixel_format(*frame).comp[0].depth <= 8) return convert_image<uint8_t>(path, *frame, AV_PIX_FMT_RGB24);
+  // FFmpeg's own reduction to 8 bits passes through YUV, which changes the colours.
+  const Image<uint16_t> deep_image = convert_image<uint16_t>(path, *frame, AV_PIX_FMT_RGB48);
+  Image<uint8_t> image{frame->width, frame->height, std::vector<uint8_t>(deep_image.samples.size())};
+  std::ranges::transform(deep_image.samples, image.samples.begin(), [](uint16_t sample) { return sample >> 8; });
+  return image;
 }
 
-bool is_16_bit_image(const std::filesystem::path& path) {
-  return stbi_is_16_bit(path.c_str()) != 0;
+bool has_depth_format(const fs::path& path) {
+  const std::string content = read_file(path, kMaxImageFileSize);
+  return content.starts_with(kNumpySignature) || is_deep_grey(*decode_image(path, content));
 }
 
 }  // namespace viewcast::capture

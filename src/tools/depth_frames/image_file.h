@@ -1,4 +1,4 @@
-// Decodes image files. Both functions throw InputError, naming the file.
+// Decodes image files. Every function throws InputError, naming the file.
 #pragma once
 
 #include <filesystem>
@@ -14,11 +14,12 @@ struct Image {
   bool is_in_millimeters = false;  // The file has floating-point metres, which were converted.
 };
 
-// A 16-bit PNG with one channel, or a NumPy array of uint16, or of float32 metres.
+// A 16-bit PNG with one channel, or a NumPy array of integers, or of floating-point metres.
 Image<uint16_t> load_depth_image(const std::filesystem::path& path);
-// A PNG, JPEG, BMP or PPM file, as red, green and blue.
+// A PNG, JPEG, BMP, PPM, TIFF or WebP file of any bit depth, as red, green and blue.
 Image<uint8_t> load_color_image(const std::filesystem::path& path);
 
-bool is_16_bit_image(const std::filesystem::path& path);
+// Whether the image has one channel of more than 8 bits.
+bool has_depth_format(const std::filesystem::path& path);
 
 }  // namespace viewcast::capture

@@ -1,5 +1,9 @@
 #include "tools/depth_frames/sensor_json.h"
 
+#include <fmt/format.h>
+
+#include <regex>
+
 #include "sdk/rgbd/image_input.h"
 
 namespace viewcast::capture {
@@ -9,8 +13,21 @@ constexpr NumberRange kSideRange{1, kMaxImageSide};
 constexpr NumberRange kFocalLengthRange{1, 100'000};
 constexpr NumberRange kCoefficientRange{-100'000, 100'000};
 
-// Accepts a flat array, or an array of rows.
-std::vector<float> read_numbers(const JsonField& array, size_t min_count, size_t max_count) {
+// The member with the first of `keys` that `object` has.
+std::optional<JsonField> find_first_member(const JsonField& object, std::initializer_list<const char*> keys) {
+  for (const char* key : keys) {
+    if (std::optional<JsonField> member = object.find_member(key)) return member;
+  }
+  return std::nullopt;
+}
+
+// Accepts a flat array or an array of rows, also as the member `data` of a matrix of OpenCV or ROS.
+std::vector<float> read_numbers(const JsonField& field, size_t min_count, size_t max_count) {
+  const bool is_object = field.get_value().is_object();
+  if (is_object) {
+    for (const char* key : {"type_id", "rows", "cols", "dt"}) static_cast<void>(field.find_member(key));
+  }
+  const JsonField array = is_object ? field.get_member("data") : field;
   std::vector<float> numbers;
   for (const JsonField& element : array.get_elements(0, max_count)) {
     for (const JsonField& number :
@@ -36,12 +53,53 @@ void read_distortion(const std::optional<JsonField>& field, Lens& lens) {
   if (field) std::ranges::copy(read_numbers(*field, 0, lens.distortion.size()), lens.distortion.begin());
 }
 
+void read_depth_distortion(const JsonField& object, Lens& lens) {
+  static const std::regex kFisheyeModel("fisheye|kannala|equidistant|theta|kb4", std::regex::icase);
+  const std::optional<JsonField> field = find_first_member(
+      object, {"distortion", "coeffs", "dist_coeffs", "distCoeffs", "distortion_coefficients", "D", "d"});
+  read_distortion(field, lens);
+  const std::array keys{"k1", "k2", "p1", "p2", "k3", "k4", "k5", "k6"};
+  for (size_t index = 0; index < keys.size() && !field; ++index)
+    lens.distortion[index] = static_cast<float>(object.find_number(keys[index], kCoefficientRange).value_or(0));
+  for (const char* key : {"distortion_model", "model", "camera_model"}) {
+    // Only a known name counts as read, so that any other value is reported as ignored.
+    static const std::regex kPolynomialModel("brown|plumb_bob|rational|radtan|none|pinhole|opencv", std::regex::icase);
+    const auto model = object.get_value().find(key);
+    if (model == object.get_value().end() || !model->is_string()) continue;
+    const std::string name = model->get<std::string>();
+    if (std::regex_search(name, kFisheyeModel))
+      object.get_member(key).reject_value("OpenCV's polynomial lens model; undistort a fisheye camera's images first");
+    if (std::regex_search(name, kPolynomialModel)) static_cast<void>(object.get_member(key));
+  }
+}
+
+float read_depth_unit(const JsonField& object) {
+  const NumberRange unit_range{rgbd::kMinDepthUnitMeters, rgbd::kMaxDepthUnitMeters};
+  std::optional<JsonField> field;
+  // Each key overrides those before it.
+  for (const char* key : {"depth_scale", "depth_units", "depth_unit_meters"}) {
+    if (const std::optional<JsonField> member = object.find_member(key)) field = member;
+  }
+  if (!field) return 0.001F;
+  if (find_first_member(object, {"depth_unit_meters", "depth_units"}))
+    return static_cast<float>(field->get_number(unit_range));
+  // Open3D's depth_scale is in units per metre, and librealsense's in metres per unit.
+  const double scale = field->get_number({unit_range.minimum, 1 / unit_range.minimum});
+  if (scale > unit_range.maximum && scale < 1 / unit_range.maximum)
+    field->reject_value("units per metre, such as 1000, or metres per unit, such as 0.001, or else depth_unit_meters");
+  return static_cast<float>(std::min(scale, 1 / scale));
+}
+
 Lens read_depth_lens(const JsonField& object) {
   Lens lens{.width = object.get_member("width").get_integer(kSideRange),
             .height = object.get_member("height").get_integer(kSideRange)};
   if (lens.get_pixel_count() > kMaxDepthPixelCount)
     object.get_member("height").reject_value(fmt::format("width * height of at most {}", kMaxDepthPixelCount));
-  if (const std::optional<JsonField> matrix = object.find_member("intrinsic_matrix")) {
+  const std::optional<JsonField> matrix =
+      object.get_value().contains("fx")
+          ? object.find_member("intrinsic_matrix")
+          : find_first_member(object, {"intrinsic_matrix", "camera_matrix", "cam_K", "K", "k"});
+  if (matrix) {
     read_camera_matrix(*matrix, lens);
   } else {
     const auto read_pair = [&](const char* x_key, const char* y_key, NumberRange range) -> Eigen::Vector2f {
@@ -52,7 +110,7 @@ Lens read_depth_lens(const JsonField& object) {
     lens.principal_point = object.find_member("ppx") ? read_pair("ppx", "ppy", kCoefficientRange)
                                                      : read_pair("cx", "cy", kCoefficientRange);
   }
-  read_distortion(object.find_member("distortion"), lens);
+  read_depth_distortion(object, lens);
   return lens;
 }
 
@@ -65,18 +123,13 @@ Lens read_color_lens(const JsonField& object, const Lens& depth) {
     read_distortion(object.find_member("color_distortion"), lens);
     return lens;
   }
-  const Eigen::Array2f scale =
-      Eigen::Array2i(lens.width, lens.height).cast<float>() / Eigen::Array2i(depth.width, depth.height).cast<float>();
-  if (std::abs((scale.x() / scale.y()) - 1) > 0.02F) {
+  if (!depth.has_aspect_ratio(lens.width, lens.height)) {
     object.reject_value(
         fmt::format("a color_matrix, because colours of {} by {} pixels cannot be registered to depths "
                     "of {} by {}",
                     lens.width, lens.height, depth.width, depth.height));
   }
-  lens.focal_length = depth.focal_length.array() * scale;
-  lens.principal_point = (depth.principal_point.array() + 0.5F) * scale - 0.5F;
-  lens.distortion = depth.distortion;
-  return lens;
+  return depth.resize_image(lens.width, lens.height);
 }
 
 nlohmann::json format_camera_matrix(const Lens& lens) {
@@ -89,13 +142,7 @@ nlohmann::json format_camera_matrix(const Lens& lens) {
 SensorModel read_sensor_model(const JsonField& object) {
   SensorModel sensor{.depth = read_depth_lens(object)};
   sensor.color = read_color_lens(object, sensor.depth);
-  const NumberRange unit_range{rgbd::kMinDepthUnitMeters, rgbd::kMaxDepthUnitMeters};
-  // Open3D's depth_scale is in units per metre, and librealsense's in metres per unit.
-  const double scale = object.find_number("depth_scale", {unit_range.minimum, 1 / unit_range.minimum}).value_or(0.001);
-  if (scale > unit_range.maximum && scale < 1 / unit_range.maximum)
-    object.get_member("depth_scale").reject_value("units per metre, such as 1000, or metres per unit, such as 0.001");
-  sensor.depth_unit_meters =
-      static_cast<float>(object.find_number("depth_unit_meters", unit_range).value_or(std::min(scale, 1 / scale)));
+  sensor.depth_unit_meters = read_depth_unit(object);
   if (const std::optional<JsonField> field = object.find_member("depth_to_color_rotation")) {
     sensor.depth_to_color_rotation = Eigen::Matrix3f(read_numbers(*field, 9, 9).data()).transpose();
     if (!sensor.depth_to_color_rotation.isUnitary(0.01F)) field->reject_value("a rotation matrix");

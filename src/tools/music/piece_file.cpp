@@ -1,19 +1,22 @@
 #include "tools/music/piece_file.h"
 
 #include <fmt/core.h>
-#include <mpg123.h>
-#include <ogg/ogg.h>
-#include <sndfile.h>
 #include <soxr.h>
+
+extern "C" {
+#include <libavformat/avformat.h>
+#include <libswresample/swresample.h>
+}
 
 #include <algorithm>
 #include <cmath>
 #include <fstream>
-#include <functional>
 #include <memory>
+#include <optional>
 
 #include "core/base/error.h"
 #include "tools/audio/opus_codec.h"
+#include "tools/media/media_decoder.h"
 #include "tools/osc/osc_packet.h"
 
 namespace viewcast::music {
@@ -21,12 +24,16 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kBlockSampleCount = 16'384;
 constexpr int kMinSampleRate = 4000;
 constexpr int kMaxSampleRate = 768'000;
 // Of the length that a file states.
-constexpr Duration kMaxMissingDuration = 1s;
-constexpr int kMinMp3RunLength = 4;
+constexpr double kMaxMissingSeconds = 1;
+// Between one frame's end and the next one's timestamp.
+constexpr double kMaxTimestampGapSeconds = 0.1;
+// Other data, such as a picture in a tag, imitates single frames. This many good packets in a row are sound.
+constexpr size_t kMinRunLength = 8;
+// Within an MP3 file, or at the start of another: 1 KiB, and the frame that is lost with it.
+constexpr int64_t kMaxSkippedSize = 2048;
 // Of a WAV or AIFF file, whose first chunk states the size of the rest in 32 bits.
 constexpr uintmax_t kMaxChunkFileSize = uintmax_t{UINT32_MAX} + 8;
 constexpr const char* kConversionAdvice = "convert it with `ffmpeg -i FILE -ac 2 piece.flac`";
@@ -41,6 +48,8 @@ class Resampler {
         soxr_create(input_rate, audio::kSamplesPerSecond, kChannelCount, nullptr, &io_spec, nullptr, nullptr));
     VIEWCAST_ASSERT(handle_ != nullptr);
   }
+
+  [[nodiscard]] int get_input_rate() const { return input_rate_; }
 
   // An empty `input` ends the stream.
   void append_samples(std::span<const float> input, std::vector<int16_t>& output) {
@@ -61,125 +70,221 @@ class Resampler {
   std::unique_ptr<soxr, decltype(&soxr_delete)> handle_;
 };
 
-void check_format(const SF_INFO& info) {
-  if (info.channels > kChannelCount)
-    throw InputError(fmt::format("it has {} channels; {}", info.channels, kConversionAdvice));
-  if (info.samplerate < kMinSampleRate || info.samplerate > kMaxSampleRate)
-    throw InputError(
-        fmt::format("its rate is {} Hz; expected {} to {}", info.samplerate, kMinSampleRate, kMaxSampleRate));
+[[noreturn]] void reject_length() {
+  throw InputError(fmt::format("it is longer than {} hours", kMaxPieceDuration / 1h));
 }
 
-// libsndfile reads only the first stream of a chained Ogg file, such as a recording of a radio station.
-void refuse_chained_ogg(const fs::path& path) {
-  constexpr long kReadSize = 65'536;
-  ogg_sync_state state;
-  ogg_sync_init(&state);
-  const std::unique_ptr<ogg_sync_state, decltype(&ogg_sync_clear)> state_guard(&state, ogg_sync_clear);
-  bool has_data_page = false;
-  for (std::ifstream file(path, std::ios::binary); file;) {
-    ogg_sync_wrote(&state, file.read(ogg_sync_buffer(&state, kReadSize), kReadSize).gcount());
-    for (ogg_page page; const int result = ogg_sync_pageout(&state, &page);) {
-      if (result < 0) continue;
-      if (ogg_page_bos(&page) == 0) {
-        has_data_page = true;
-      } else if (has_data_page) {
-        throw InputError(fmt::format("it is a chain of several Ogg streams; {}", kConversionAdvice));
+// Collects decoded frames, whose rate and channels can change within a joined file.
+class SampleCollector {
+ public:
+  explicit SampleCollector(double expected_seconds) {
+    samples_.reserve(static_cast<size_t>(expected_seconds + 2) * audio::kSamplesPerSecond * kChannelCount);
+  }
+
+  [[nodiscard]] double get_seconds() const { return seconds_; }
+
+  void append_frame(const AVFrame& frame) {
+    const int channel_count = frame.ch_layout.nb_channels;
+    if (channel_count > kChannelCount)
+      throw InputError(fmt::format("it has {} channels; {}", channel_count, kConversionAdvice));
+    if (frame.sample_rate < kMinSampleRate || frame.sample_rate > kMaxSampleRate) {
+      throw InputError(
+          fmt::format("its rate is {} Hz; expected {} to {}", frame.sample_rate, kMinSampleRate, kMaxSampleRate));
+    }
+    if (frame.nb_samples == 0) return;
+    seconds_ += static_cast<double>(frame.nb_samples) / frame.sample_rate;
+    if (seconds_ > to_seconds(kMaxPieceDuration) + 0.001) reject_length();
+    if (!resampler_ || resampler_->get_input_rate() != frame.sample_rate) {
+      if (resampler_) resampler_->append_samples({}, samples_);
+      resampler_.emplace(frame.sample_rate);
+    }
+    convert_to_floats(frame);
+    stereo_block_.resize(static_cast<size_t>(frame.nb_samples) * kChannelCount);
+    for (size_t index = 0; index < stereo_block_.size(); ++index) {
+      const float sample = block_[channel_count == 1 ? index / kChannelCount : index];
+      stereo_block_[index] = std::isnan(sample) ? 0 : std::clamp(sample, -1.0F, 1.0F);
+    }
+    resampler_->append_samples(stereo_block_, samples_);
+  }
+
+  std::vector<int16_t> take_samples() {
+    if (resampler_) resampler_->append_samples({}, samples_);
+    if (samples_.empty()) throw InputError("it has no samples");
+    return std::move(samples_);
+  }
+
+ private:
+  // Fills block_ with the frame's interleaved samples.
+  void convert_to_floats(const AVFrame& frame) {
+    const std::pair format(static_cast<AVSampleFormat>(frame.format), frame.ch_layout.nb_channels);
+    if (!converter_ || format != converter_format_) {
+      AVChannelLayout layout{};
+      av_channel_layout_default(&layout, format.second);
+      SwrContext* context = nullptr;
+      swr_alloc_set_opts2(&context, &layout, AV_SAMPLE_FMT_FLT, frame.sample_rate, &layout, format.first,
+                          frame.sample_rate, 0, nullptr);
+      converter_.reset(media::check_allocation(context));
+      if (const int result = swr_init(context); result < 0) throw InputError(media::format_error(result));
+      converter_format_ = format;
+    }
+    block_.resize(static_cast<size_t>(frame.nb_samples) * format.second);
+    auto* output = reinterpret_cast<uint8_t*>(block_.data());
+    std::array<const uint8_t*, kChannelCount> input{frame.data[0], frame.data[1]};
+    const int result = swr_convert(converter_.get(), &output, frame.nb_samples, input.data(), frame.nb_samples);
+    if (result < 0) throw InputError(media::format_error(result));
+  }
+
+  media::Handle<SwrContext, swr_free> converter_;
+  std::pair<AVSampleFormat, int> converter_format_{};  // With the number of channels.
+  std::optional<Resampler> resampler_;
+  std::vector<float> block_;
+  std::vector<float> stereo_block_;
+  std::vector<int16_t> samples_;
+  double seconds_ = 0;
+};
+
+// Decodes a stream's packets, and refuses a hole in its sound, which would shift the rest against the beat.
+//
+// A gap is the data from an undecodable packet to the next run of good ones. It is no damage at the start or the end of
+// the file, where cuts and tags leave one, or if it is a tag between joined MP3 files.
+class StreamDecoder {
+ public:
+  // initial_error_count is that of FFmpeg's log before the file was opened.
+  StreamDecoder(const AVStream& stream, double expected_seconds, uint64_t initial_error_count)
+      : stream_(stream),
+        initial_error_count_(initial_error_count),
+        decoder_(stream.codecpar->codec_id,
+                 [&](AVCodecContext& context) {
+                   context.pkt_timebase = stream.time_base;
+                   if (!is_mp3()) context.err_recognition = AV_EF_CRCCHECK | AV_EF_EXPLODE;
+                   return avcodec_parameters_to_context(&context, stream.codecpar);
+                 }),
+        collector_(expected_seconds) {}
+
+  // A null packet ends the stream.
+  void decode_packet(const AVPacket* packet) {
+    if (packet != nullptr) is_last_packet_decoded_ = false;
+    const int result = decoder_.decode_packet(packet, [&](const AVFrame& frame) {
+      is_last_packet_decoded_ = true;
+      if (gap_) {
+        gap_->frames.emplace_back(media::check_allocation(av_frame_clone(&frame)));
+      } else {
+        check_timestamp(frame);
+        collector_.append_frame(frame);
       }
+    });
+    if (packet == nullptr) return;
+    const std::string_view bytes(reinterpret_cast<const char*>(packet->data), packet->size);
+    const bool is_tag =
+        is_mp3() && (bytes.starts_with("ID3") || bytes.starts_with("TAG") || bytes.starts_with("APETAG"));
+    if (result < 0 || is_tag) {
+      if (!gap_)
+        gap_ = Gap{.error = media::format_error(result), .is_harmless = is_mp3() && collector_.get_seconds() == 0};
+      gap_->is_harmless |= is_tag;
+      gap_->size += packet->size;
+      gap_->frames.clear();
+    } else if (gap_ && gap_->frames.size() >= kMinRunLength) {
+      const int64_t max_size = is_mp3() || collector_.get_seconds() == 0 ? kMaxSkippedSize : 0;
+      if (!gap_->is_harmless && gap_->size > max_size) reject_damage(gap_->error);
+      for (const auto& frame : gap_->frames) collector_.append_frame(*frame);
+      gap_.reset();
+      end_seconds_.reset();
     }
   }
-}
 
-// Fills the start of a block, and returns the number of samples per channel, which is 0 at the end. Sets `error`
-// instead if the file is damaged.
-using ReadBlock = std::function<sf_count_t(std::span<float> block, const char*& error)>;
+  // A FLAC file that was cut between two frames keeps its stated length. One that ends within a frame is incomplete.
+  std::vector<int16_t> take_samples(double stated_seconds) {
+    if ((gap_ || !is_last_packet_decoded_) && stream_.codecpar->codec_id == AV_CODEC_ID_FLAC &&
+        stated_seconds - collector_.get_seconds() > kMaxMissingSeconds) {
+      throw InputError(
+          fmt::format("it is damaged: it ends after {:.1f} of {:.1f} s", collector_.get_seconds(), stated_seconds));
+    }
+    return collector_.take_samples();
+  }
 
-std::vector<int16_t> decode_samples(const SF_INFO& info, const ReadBlock& read_block) {
-  const auto get_seconds = [&](sf_count_t count) { return static_cast<double>(count) / info.samplerate; };
-  const auto check_length = [&](sf_count_t count) {
-    if (get_seconds(count) > to_seconds(kMaxPieceDuration))
-      throw InputError(fmt::format("it is longer than {} hours", kMaxPieceDuration / 1h));
+ private:
+  struct Gap {
+    std::string error;
+    bool is_harmless = false;
+    int64_t size = 0;                                           // Of its undecodable packets.
+    std::vector<media::Handle<AVFrame, av_frame_free>> frames;  // Since the last of those.
   };
-  const sf_count_t stated_count = info.frames == SF_COUNT_MAX ? 0 : info.frames;
-  check_length(stated_count);
-  Resampler resampler(info.samplerate);
-  std::vector<int16_t> samples;
-  samples.reserve(static_cast<size_t>(get_seconds(stated_count) + 2) * audio::kSamplesPerSecond * kChannelCount);
-  std::vector<float> block(kBlockSampleCount * info.channels);
-  std::vector<float> stereo_block;
-  sf_count_t total_count = 0;
-  for (sf_count_t count = 1; count > 0;) {
-    const char* error = nullptr;
-    count = read_block(block, error);
-    check_length(total_count += count);
-    if (error != nullptr)
-      throw InputError(fmt::format("it is damaged at {:.1f} s ({})", get_seconds(total_count), error));
-    stereo_block.resize(count * kChannelCount);
-    for (size_t index = 0; index < stereo_block.size(); ++index) {
-      const float sample = block[info.channels == 1 ? index / kChannelCount : index];
-      stereo_block[index] = std::isnan(sample) ? 0 : std::clamp(sample, -1.0F, 1.0F);
+
+  [[nodiscard]] bool is_mp3() const { return stream_.codecpar->codec_id == AV_CODEC_ID_MP3; }
+
+  [[noreturn]] void reject_damage(std::string_view cause) const {
+    throw InputError(fmt::format("it is damaged at {:.1f} s ({})", collector_.get_seconds(), cause));
+  }
+
+  // Demuxers skip a damaged Ogg page or FLAC frame without an error.
+  void check_timestamp(const AVFrame& frame) {
+    if (frame.pts == AV_NOPTS_VALUE) return;
+    const double seconds = static_cast<double>(frame.pts) * av_q2d(stream_.time_base);
+    // An intact recording of a broadcast starts late too.
+    if (collector_.get_seconds() == 0 && media::get_logged_error_count() > initial_error_count_) end_seconds_ = 0;
+    if (end_seconds_ && seconds - *end_seconds_ > kMaxTimestampGapSeconds)
+      reject_damage(fmt::format("{:.1f} s are missing", seconds - *end_seconds_));
+    end_seconds_ = seconds + (static_cast<double>(frame.nb_samples) / frame.sample_rate);
+  }
+
+  const AVStream& stream_;
+  uint64_t initial_error_count_;
+  media::Decoder decoder_;
+  SampleCollector collector_;
+  std::optional<Gap> gap_;
+  bool is_last_packet_decoded_ = false;
+  std::optional<double> end_seconds_;  // Of the last frame, by its timestamp.
+};
+
+void check_file_size(const fs::path& path) {
+  std::string signature(4, '\0');
+  std::ifstream(path, std::ios::binary).read(signature.data(), std::ssize(signature));
+  std::error_code error;
+  if ((signature == "RIFF" || signature == "FORM") && fs::file_size(path, error) > kMaxChunkFileSize)
+    throw InputError(fmt::format("it exceeds the 4 GiB that a WAV or AIFF header can describe; {}", kConversionAdvice));
+}
+
+std::vector<int16_t> decode_file(const fs::path& path) {
+  media::capture_library_log();
+  const uint64_t initial_error_count = media::get_logged_error_count();
+  const std::string url = "file:" + path.string();
+  AVIOContext* input = nullptr;
+  if (const int result = avio_open(&input, url.c_str(), AVIO_FLAG_READ); result < 0)
+    throw InputError(media::format_error(result));
+  const media::Handle<AVIOContext, avio_closep> input_guard(input);
+  AVFormatContext* file = media::check_allocation(avformat_alloc_context());
+  file->pb = input;
+  // A playlist cannot open further files or addresses.
+  file->protocol_whitelist = av_strdup("none");
+  int stream_index = avformat_open_input(&file, url.c_str(), nullptr, nullptr);
+  const media::Handle<AVFormatContext, avformat_close_input> file_guard(file);
+  if (stream_index >= 0) stream_index = avformat_find_stream_info(file, nullptr);
+  if (stream_index >= 0) stream_index = av_find_best_stream(file, AVMEDIA_TYPE_AUDIO, -1, -1, nullptr, 0);
+  if (stream_index < 0) {
+    throw InputError(fmt::format("it is not an intact WAV, AIFF, FLAC, MP3, Ogg or M4A file with sound ({}); {}",
+                                 media::format_error(stream_index), kConversionAdvice));
+  }
+  const double stated_seconds = static_cast<double>(std::max<int64_t>(file->duration, 0)) / AV_TIME_BASE;
+  const double max_seconds = to_seconds(kMaxPieceDuration);
+  if (stated_seconds > max_seconds && file->duration_estimation_method != AVFMT_DURATION_FROM_BITRATE) reject_length();
+  StreamDecoder decoder(*file->streams[stream_index], std::min(stated_seconds, max_seconds), initial_error_count);
+  const media::Handle<AVPacket, av_packet_free> packet(media::check_allocation(av_packet_alloc()));
+  for (;; av_packet_unref(packet.get())) {
+    const int64_t offset = avio_tell(input);
+    const int result = av_read_frame(file, packet.get());
+    if (input->error < 0) throw InputError(media::format_error(input->error));
+    if (result >= 0) {
+      if (packet->stream_index == stream_index && packet->size > 0) decoder.decode_packet(packet.get());
+    } else if (result == AVERROR_EOF || avio_feof(input) != 0) {
+      break;
+    } else if (result != AVERROR_INVALIDDATA || avio_tell(input) <= offset) {
+      // Otherwise the demuxer has skipped other data, and the timestamps tell whether it replaced sound.
+      throw InputError(
+          fmt::format("it is damaged, or joins files of different formats ({})", media::format_error(result)));
     }
-    resampler.append_samples(stereo_block, samples);
   }
-  if (get_seconds(stated_count - total_count) > to_seconds(kMaxMissingDuration)) {
-    throw InputError(fmt::format("it is damaged: it ends after {:.1f} of {:.1f} s", get_seconds(total_count),
-                                 get_seconds(stated_count)));
-  }
-  if (samples.empty()) throw InputError("it has no samples");
-  return samples;
-}
-
-std::vector<int16_t> decode_file(SNDFILE* file, const SF_INFO& info) {
-  return decode_samples(info, [&](std::span<float> block, const char*& error) {
-    const sf_count_t count = sf_readf_float(file, block.data(), kBlockSampleCount);
-    if (sf_error(file) != SF_ERR_NO_ERROR) error = sf_strerror(file);
-    return count;
-  });
-}
-
-using Mp3Decoder = std::unique_ptr<mpg123_handle, decltype(&mpg123_delete)>;
-
-// The stream ends where over 1,024 bytes hold no frame.
-Mp3Decoder open_mp3_file(const fs::path& path, const SF_INFO& info) {
-  Mp3Decoder decoder(mpg123_new(nullptr, nullptr), mpg123_delete);
-  mpg123_param(decoder.get(), MPG123_ADD_FLAGS, MPG123_QUIET, 0);
-  mpg123_format_none(decoder.get());
-  mpg123_format(decoder.get(), info.samplerate, info.channels, MPG123_ENC_FLOAT_32);
-  if (mpg123_open(decoder.get(), path.c_str()) != MPG123_OK || mpg123_scan(decoder.get()) != MPG123_OK)
-    throw InputError(fmt::format("it is damaged ({})", mpg123_strerror(decoder.get())));
-  return decoder;
-}
-
-// Counts the samples of all runs of adjacent frames. Other data, such as a picture in a tag, imitates single frames.
-sf_count_t count_mp3_samples(const fs::path& path) {
-  const Mp3Decoder decoder(mpg123_new(nullptr, nullptr), mpg123_delete);
-  mpg123_param(decoder.get(), MPG123_ADD_FLAGS, MPG123_QUIET, 0);
-  mpg123_param(decoder.get(), MPG123_RESYNC_LIMIT, -1, 0);
-  if (mpg123_open(decoder.get(), path.c_str()) != MPG123_OK) return 0;
-  sf_count_t sample_count = 0;
-  int run_length = 0;
-  for (off_t end_offset = 0;;) {
-    const int result = mpg123_framebyframe_next(decoder.get());
-    mpg123_frameinfo frame{};
-    if ((result != MPG123_OK && result != MPG123_NEW_FORMAT) || mpg123_info(decoder.get(), &frame) != MPG123_OK)
-      return sample_count;
-    const off_t offset = mpg123_framepos(decoder.get());
-    run_length = offset == end_offset ? run_length + 1 : 1;
-    end_offset = offset + frame.framesize;
-    if (run_length >= kMinMp3RunLength) sample_count += mpg123_spf(decoder.get());
-  }
-}
-
-// libsndfile stops at the estimated length, which cuts off most of a file with a variable rate and no Xing header.
-std::vector<int16_t> decode_mp3_file(const fs::path& path, SF_INFO info) {
-  // Tags or other data may follow the last frame, so such data counts as damage only if further frames follow it.
-  const Mp3Decoder decoder = open_mp3_file(path, info);
-  info.frames = std::max<sf_count_t>(mpg123_length(decoder.get()), count_mp3_samples(path));
-  return decode_samples(info, [&](std::span<float> block, const char*& /*error*/) {
-    size_t size = 0;
-    while (mpg123_read(decoder.get(), block.data(), block.size_bytes(), &size) == MPG123_NEW_FORMAT && size == 0) {
-    }
-    return static_cast<sf_count_t>(size / sizeof(float) / info.channels);
-  });
+  decoder.decode_packet(nullptr);
+  return decoder.take_samples(stated_seconds);
 }
 
 }  // namespace
@@ -187,20 +292,8 @@ std::vector<int16_t> decode_mp3_file(const fs::path& path, SF_INFO info) {
 Piece load_piece(const fs::path& path) try {
   std::error_code error;
   if (!fs::is_regular_file(path, error)) throw InputError(error ? error.message() : "it is not a regular file");
-  SF_INFO info{};
-  const std::unique_ptr<SNDFILE, decltype(&sf_close)> file(sf_open(path.c_str(), SFM_READ, &info), sf_close);
-  if (file == nullptr && sf_error(nullptr) == SF_ERR_SYSTEM) throw InputError(sf_strerror(nullptr));
-  if (file == nullptr)
-    throw InputError(fmt::format("it is not an intact WAV, AIFF, FLAC, MP3 or Ogg file; {}", kConversionAdvice));
-  check_format(info);
-  const int type = info.format & SF_FORMAT_TYPEMASK;
-  if (type == SF_FORMAT_OGG) refuse_chained_ogg(path);
-  if ((type == SF_FORMAT_WAV || type == SF_FORMAT_WAVEX || type == SF_FORMAT_AIFF) &&
-      fs::file_size(path, error) > kMaxChunkFileSize) {
-    throw InputError(fmt::format("it exceeds the 4 GiB that a WAV or AIFF header can describe; {}", kConversionAdvice));
-  }
-  const bool is_mp3 = type == SF_FORMAT_MPEG;
-  return {.name = path.filename(), .samples = is_mp3 ? decode_mp3_file(path, info) : decode_file(file.get(), info)};
+  check_file_size(path);
+  return {.name = path.filename(), .samples = decode_file(path)};
 } catch (const InputError& error) {
   throw InputError(
       fmt::format("cannot load \"{}\": {}", osc::format_untrusted_text(path.filename().string()), error.what()));

@@ -1,4 +1,4 @@
-// Decodes pieces of music, with libsndfile, libmpg123 and libsoxr.
+// Decodes pieces of music, with FFmpeg's libraries and libsoxr.
 #pragma once
 
 #include <filesystem>

@@ -16,7 +16,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The last four are listed so that loading one explains how to convert it.
 constexpr std::array kAudioExtensions{".wav",  ".flac", ".mp3", ".ogg",  ".oga", ".opus", ".aif", ".aiff",
                                       ".aifc", ".caf",  ".w64", ".rf64", ".m4a", ".aac",  ".mp4", ".wma"};
 

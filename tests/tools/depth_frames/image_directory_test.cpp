@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <zlib.h>
 
 #include <fstream>
 
@@ -18,11 +19,24 @@ using testing::ThrowsMessage;
 
 constexpr const char* kIntrinsics = R"({"fx": 500, "fy": 501, "cx": 0.5, "cy": 0.25})";
 
-// All images have 2 by 1 pixels. The decoder tests no checksum of a PNG file.
-std::string make_depth_png(char value, char bit_depth = 16) {
-  const std::string pixels = "\0\0"s + value + "\x10\0"s;
-  return "\x89PNG\r\n\x1a\n\0\0\0\x0dIHDR\0\0\0\2\0\0\0\1"s + bit_depth + "\0\0\0\0crc."s +
-         "\0\0\0\x10IDAT\x78\x01\x01\x05\0\xfa\xff"s + pixels + "sum.crc.\0\0\0\0IENDcrc."s;
+// Its pixels start with `value` and 4096, and the rest are 0.
+std::string make_depth_png(char value, char bit_depth = 16, uint32_t width = 2, uint32_t height = 1) {
+  const auto encode_number = [](uLong number) {
+    return std::string{static_cast<char>(number >> 24), static_cast<char>(number >> 16), static_cast<char>(number >> 8),
+                       static_cast<char>(number)};
+  };
+  const auto make_chunk = [&](const std::string& chunk) {
+    return encode_number(chunk.size() - 4) + chunk +
+           encode_number(crc32_z(0, reinterpret_cast<const Bytef*>(chunk.data()), chunk.size()));
+  };
+  std::string pixels = "\0\0"s + value + "\x10\0"s;
+  pixels.resize(size_t{height} * (1 + (width * bit_depth / 8)));
+  uLongf size = compressBound(pixels.size());
+  std::string data(size, '\0');
+  compress(reinterpret_cast<Bytef*>(data.data()), &size, reinterpret_cast<const Bytef*>(pixels.data()), pixels.size());
+  return "\x89PNG\r\n\x1a\n" +
+         make_chunk("IHDR" + encode_number(width) + encode_number(height) + bit_depth + "\0\0\0\0"s) +
+         make_chunk("IDAT" + data.substr(0, size)) + make_chunk("IEND");
 }
 
 std::string make_color_ppm(char value) {
@@ -56,11 +70,16 @@ class ImageDirectoryTest : public testing::Test {
 };
 
 TEST_F(ImageDirectoryTest, PairsAndOrdersTheUsualLayoutsByNumber) {
-  const std::pair<const char*, const char*> layouts[] = {
-      {"depth/{}.png", "color/{}.ppm"},  {"frame-{:06}.depth.png", "frame-{:06}.color.ppm"},
-      {"Depth_{}.png", "RGB_{}.ppm"},    {"rgbd/cam1_{}_depth.png", "rgbd/cam1_{}.ppm"},
-      {"{}_depth16.png", "{}_rgb8.ppm"}, {"depth_{}_cam1_640x480.png", "color_{}_cam1.ppm"},
-      {"d/{}.png", "image/{}.ppm"}};
+  const std::pair<const char*, const char*> layouts[] = {{"depth/{}.png", "color/{}.ppm"},
+                                                         {"frame-{:06}.depth.png", "frame-{:06}.color.ppm"},
+                                                         {"Depth_{}.png", "RGB_{}.ppm"},
+                                                         {"rgbd/cam1_{}_depth.png", "rgbd/cam1_{}.ppm"},
+                                                         {"{}_depth16.png", "{}_rgb8.ppm"},
+                                                         {"depth_{}_cam1_640x480.png", "color_{}_cam1.ppm"},
+                                                         {"d/{}.png", "image/{}.ppm"},
+                                                         {"aligned_depth_to_color/{}.png", "color/{}.ppm"},
+                                                         {"depths/{}.png", "color_aligned_to_depth/{}.ppm"},
+                                                         {"rgbd/{:04}_0.png", "rgbd/{:04}_1.ppm"}};
   for (const auto& [depth_name, color_name] : layouts) {
     options_.path = directory_.get_path() / std::to_string(std::hash<std::string>()(depth_name));
     for (const int number : {9, 10, 11, 100}) {
@@ -138,6 +157,70 @@ TEST_F(ImageDirectoryTest, ReadsNumpyArraysOfMillimetersAndOfMeters) {
   expect_error("every depth is at least 65 m");
   add_file("0.npy", make_array("<f4", "1234"));
   expect_error("does not match the array's shape");
+}
+
+TEST_F(ImageDirectoryTest, ReadsNumpyArraysOfEveryVersionAndOrder) {
+  add_file("intrinsics.json", kIntrinsics);
+  const std::pair<std::string, std::string> arrays[] = {
+      {"'<u2', 'fortran_order': True, 'shape': (2, 2)", "\1\0\3\0\2\0\0\0"s},
+      {"'>i2', 'fortran_order': False, 'shape': (1, 2, 2)", "\0\1\0\2\0\3\xff\xff"s},
+      {"'<i4', 'fortran_order': False, 'shape': (2, 2, 1)", "\1\0\0\0\2\0\0\0\3\0\0\0\1\0\1\0"s},
+      {"'<f2', 'fortran_order': False, 'shape': (2, 2)", "\x19\x14\x19\x18\x25\x1a\0\x7c"s}};
+  for (const std::string& prefix : {"\x93NUMPY\1\0\x76\0"s, "\x93NUMPY\2\0\x74\0\0\0"s}) {
+    for (const auto& [header, values] : arrays) {
+      add_file("0.NPY", fmt::format("{}{{'descr': {}, }}\n{}", prefix, header, values));
+      EXPECT_THAT(ImageDirectory(options_).load_frame(0).depths, ElementsAre(1, 2, 3, 0)) << header;
+    }
+  }
+  add_file("0.NPY", "\x93NUMPY\1\0\x76\0{'descr': '|u1', 'fortran_order': False, 'shape': (1, 2), }\n12"s);
+  expect_error("'|u1'");
+}
+
+TEST_F(ImageDirectoryTest, ScalesColorsOfAnyMaximumTo8Bits) {
+  add_file("intrinsics.json", kIntrinsics);
+  add_file("depth.png", make_depth_png(1));
+  for (const std::string& content :
+       {"P6 2 1 65535\n\xc8\7\x64\7\0\7\xff\xff\0\0\0\0"s, "P6 2 1 1023\n\3\x22\1\x91\0\0\3\xff\0\0\0\0"s,
+        "P3 2 1 255\n200 100 0 255 0 0\n"s}) {
+    add_file("color.ppm", content);
+    EXPECT_THAT(ImageDirectory(options_).load_frame(0).colors, ElementsAre(200, 100, 0, 255, 0, 0));
+  }
+}
+
+TEST_F(ImageDirectoryTest, ReadsTheKeysOfOtherLibraries) {
+  add_file("depth.png", make_depth_png(1));
+  const auto load_sensor = [&](const char* members) {
+    add_file("intrinsics.json", fmt::format("{{{}}}", members));
+    return ImageDirectory(options_).load_frame(0).sensor;
+  };
+  for (const char* members :
+       {R"("fx": 500, "fy": 501, "ppx": 0.5, "ppy": 0.25, "model": "brown_conrady", "coeffs": [0.25, 0, 0, 0, 0.5])",
+        R"("fx": 500, "fy": 501, "cx": 0.5, "cy": 0.25, "k1": 0.25, "k3": 0.5)",
+        R"("K": [500, 0, 0.5, 0, 501, 0.25, 0, 0, 1], "D": [0.25, 0, 0, 0, 0.5])",
+        R"("camera_matrix": {"data": [500, 0, 0.5, 0, 501, 0.25, 0, 0, 1]}, "dist_coeffs": [[0.25, 0, 0, 0, 0.5]])"})
+    EXPECT_TRUE(load_sensor(members).depth == (Lens{2, 1, {500, 501}, {0.5F, 0.25F}, {0.25F, 0, 0, 0, 0.5F}}))
+        << members;
+  EXPECT_EQ(load_sensor(R"("fx": 5, "fy": 5, "cx": 0.5, "cy": 0, "depth_units": 0.00025)").depth_unit_meters, 0.00025F);
+  add_file("intrinsics.json", R"({"fx": 5, "fy": 5, "cx": 0.5, "cy": 0, "distortion_model": "equidistant"})");
+  expect_error("fisheye");
+}
+
+TEST_F(ImageDirectoryTest, ScalesTheLensOfRegisteredColorsAndRefusesThatOfAnotherResolution) {
+  add_file("depth.png", make_depth_png(1, 16, 64, 48));
+  add_file("intrinsics.txt", "150 0 79.5\n0 150 59.5\n0 0 1");
+  expect_error("another resolution");
+  add_file("color.ppm", "P6 160 120 255\n" + std::string(size_t{3} * 160 * 120, 'a'));
+  const SensorModel sensor = ImageDirectory(options_).load_frame(0).sensor;
+  EXPECT_TRUE(sensor.depth.focal_length.isApprox(Eigen::Vector2f(60, 60)));
+  EXPECT_TRUE(sensor.depth.principal_point.isApprox(Eigen::Vector2f(31.5F, 23.5F)));
+  EXPECT_TRUE(sensor.color == (Lens{160, 120, {150, 150}, {79.5F, 59.5F}}));
+  for (const char* matrix : {"60 0 42.4\n0 60 24\n0 0 1", "30 0 16\n0 30 12\n0 0 1"}) {
+    add_file("intrinsics.txt", matrix);
+    expect_error("another resolution");
+  }
+  add_file("cropped.json", R"({"width": 64, "height": 48, "fx": 60, "fy": 60, "cx": 10, "cy": 5})");
+  options_.intrinsics_file = options_.path / "cropped.json";
+  EXPECT_EQ(ImageDirectory(options_).load_frame(0).sensor.depth.principal_point.x(), 10);
 }
 
 TEST_F(ImageDirectoryTest, ErrorsNameTheCause) {

@@ -28,4 +28,4 @@ def check_override():
     )
 
 
-run_case(check_override, expected_failure="deterministic")
+run_case(check_override)

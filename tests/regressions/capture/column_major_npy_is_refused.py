@@ -24,4 +24,4 @@ def check_array():
     )
 
 
-run_case(check_array, expected_failure="deterministic")
+run_case(check_array)

@@ -40,4 +40,4 @@ def check_lens():
     )
 
 
-run_case(check_lens, expected_failure="deterministic")
+run_case(check_lens)

@@ -65,4 +65,4 @@ def check_loads():
     )
 
 
-run_case(check_loads, expected_failure="deterministic")
+run_case(check_loads)

@@ -30,4 +30,4 @@ def check_colors():
     )
 
 
-run_case(check_colors, expected_failure="deterministic")
+run_case(check_colors)

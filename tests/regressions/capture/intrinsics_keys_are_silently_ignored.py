@@ -42,4 +42,4 @@ def check_keys():
     )
 
 
-run_case(check_keys, expected_failure="deterministic")
+run_case(check_keys)

@@ -31,4 +31,4 @@ def check_layouts():
     )
 
 
-run_case(check_layouts, expected_failure="deterministic")
+run_case(check_layouts)

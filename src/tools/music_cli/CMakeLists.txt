@@ -1,0 +1,1 @@
+viewcast_add_program(viewcast-music DEPENDS viewcast_command_line viewcast_music viewcast_takes)
