@@ -146,7 +146,9 @@ class EdgeReloadTest(unittest.TestCase):
         )
         self.assertEqual(self.send_request("/metrics", TOKEN).status, 401)
         self.assertEqual(self.send_request("/healthz", Host="edge.test", Origin="https://shop.test").status, 503)
-        self.assertEqual(self.send_request("/").getheader("Location"), "https://other.test:8443/?redirected")
+        for headers in ({}, {"Host": "edge.test"}):
+            location = self.send_request("/", **headers).getheader("Location")
+            self.assertEqual(location, "https://other.test:8443/?redirected")
         self.assertEqual(ssl.get_server_certificate(("127.0.0.1", self.port)), (self.root / "second.crt").read_text())
 
     def test_a_new_parent_is_dialed(self):

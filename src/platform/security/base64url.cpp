@@ -9,7 +9,8 @@
 namespace viewcast {
 
 std::optional<std::string> decode_base64url(std::string_view text) {
-  constexpr std::string_view kAlphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
+  constexpr std::string_view kAlphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_+/";
+  text = text.substr(0, text.find_last_not_of('=') + 1);
   if (text.size() % 4 == 1 || text.find_first_not_of(kAlphabet) != std::string_view::npos) return std::nullopt;
   std::vector<uint8_t> base64(text.begin(), text.end());
   std::ranges::replace(base64, '-', '+');

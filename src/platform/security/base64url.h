@@ -1,4 +1,4 @@
-// The encoding of RFC 4648, section 5, without padding.
+// The encoding of RFC 4648, section 5. Padding is optional, and the alphabet of section 4 is accepted too.
 #pragma once
 
 #include <optional>

@@ -20,7 +20,7 @@ struct ServeOptions {
   std::optional<int> lead_ms;
 };
 
-// Returns after SIGINT, SIGTERM or SIGHUP, once the state is stored.
+// Returns only by an exception. A stop signal ends the process once the state is stored.
 void serve_music(const ServeOptions& options);
 
 // Returns the player's description of its state. Throws InputError if it refuses the command.

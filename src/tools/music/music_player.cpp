@@ -18,6 +18,10 @@ constexpr int kMaxLoadAttemptCount = 2;
 // Exceeds the time to decode a piece of kMaxPieceDuration.
 constexpr Duration kPreloadTime = 60s;
 
+bool is_running(const std::future<Piece>& piece) {
+  return piece.valid() && piece.wait_for(0s) != std::future_status::ready;
+}
+
 }  // namespace
 
 MusicPlayer::MusicPlayer(std::vector<std::filesystem::path> paths, PieceLoader loader)
@@ -141,30 +145,60 @@ bool MusicPlayer::apply_request(QueuedRequest& request, Duration space_time) {
   return true;
 }
 
+MusicPlayer::FileVersion MusicPlayer::read_file_version(const std::filesystem::path& path) {
+  std::error_code error;  // The decoder reports it.
+  return {.path = path, .size = file_size(path, error), .write_time = last_write_time(path, error)};
+}
+
+MusicPlayer::FileVersion MusicPlayer::find_requested_file(const Request& request) {
+  pieces_ = list_pieces(paths_);
+  return read_file_version(pieces_[find_piece(pieces_, request.command.piece)]);
+}
+
 bool MusicPlayer::poll_load(QueuedRequest& request) {
-  if (!poll_decoding(request)) return false;
-  set_piece(loading_path_, loading_piece_.get());
+  if (decoding_ && decoding_->sequence == request.sequence && decoding_->is_preload) {
+    if (decoding_->file == find_requested_file(request)) {
+      decoding_->is_preload = false;
+    } else if (!discard_decoding()) {
+      return false;
+    }
+  }
+  if (!poll_decoding(request, /*is_preload=*/false)) return false;
+  Decoding decoding = *std::exchange(decoding_, std::nullopt);
+  set_piece(decoding.file.path, decoding.piece.get());
+  return true;
+}
+
+bool MusicPlayer::discard_decoding() {
+  if (!is_running(discarded_piece_)) discarded_piece_ = {};
+  if (!decoding_) return true;
+  if (is_running(decoding_->piece)) {
+    if (discarded_piece_.valid()) return false;
+    discarded_piece_ = std::move(decoding_->piece);
+  }
+  if (decoding_->is_running) ++revision_;
+  decoding_.reset();
   return true;
 }
 
 // The start and the end of the decoding change the stored snapshot, which counts it as an attempt.
-bool MusicPlayer::poll_decoding(const QueuedRequest& request) {
-  if (loading_piece_.valid()) {
-    if (loading_piece_.wait_for(0s) != std::future_status::ready) return false;
-    if (std::exchange(is_decoding_, false)) ++revision_;
-    if (loading_sequence_ == request.sequence) return true;
-    loading_piece_ = {};
+bool MusicPlayer::poll_decoding(const QueuedRequest& request, bool is_preload) {
+  if (decoding_ && decoding_->sequence == request.sequence) {
+    if (is_running(decoding_->piece)) return false;
+    if (std::exchange(decoding_->is_running, false)) ++revision_;
+    return true;
   }
-  pieces_ = list_pieces(paths_);
-  loading_path_ = pieces_[find_piece(pieces_, request.command.piece)];
+  if (!discard_decoding()) return false;
+  const FileVersion file = find_requested_file(request);
   if (request.load_attempt_count >= kMaxLoadAttemptCount) {
     throw InputError(fmt::format("cannot load \"{}\": the player has ended {} times during this load",
-                                 osc::format_untrusted_text(loading_path_.filename().string()), kMaxLoadAttemptCount));
+                                 osc::format_untrusted_text(file.path.filename().string()), kMaxLoadAttemptCount));
   }
   if (request.space_time) ++revision_;
-  loading_sequence_ = request.sequence;
-  is_decoding_ = true;
-  loading_piece_ = std::async(std::launch::async, &MusicPlayer::decode_piece, this, loading_path_);
+  decoding_ = Decoding{.sequence = request.sequence,
+                       .file = file,
+                       .is_preload = is_preload,
+                       .piece = std::async(std::launch::async, &MusicPlayer::decode_piece, this, file.path)};
   return false;
 }
 
@@ -172,9 +206,11 @@ void MusicPlayer::preload_piece(Duration space_time) {
   const auto is_load = [](const auto& entry) { return entry.second.command.action == Action::kLoad; };
   const auto end = scheduled_requests_.upper_bound(space_time + kPreloadTime);
   const auto entry = std::find_if(scheduled_requests_.begin(), end, is_load);
-  if (entry == end || entry->second.is_preload_refused) return;
   try {
-    poll_decoding(entry->second);
+    const bool is_current =
+        entry != end && !entry->second.is_preload_refused &&
+        (!poll_decoding(entry->second, /*is_preload=*/true) || decoding_->file == read_file_version(decoding_->file.path));
+    if (!is_current) discard_decoding();
   } catch (const InputError&) {
     entry->second.is_preload_refused = true;  // The load is tried again at its time, and then reports its error.
   }

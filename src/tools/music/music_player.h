@@ -72,6 +72,23 @@ class MusicPlayer {
     bool is_preload_refused = false;
   };
 
+  struct FileVersion {
+    std::filesystem::path path;
+    uintmax_t size = 0;
+    std::filesystem::file_time_type write_time;
+
+    bool operator==(const FileVersion&) const = default;
+  };
+  struct Decoding {
+    uint64_t sequence = 0;  // Of its request.
+    FileVersion file;
+    bool is_preload = false;  // The file may change until the request is due.
+    bool is_running = true;   // As of the last poll_decoding.
+    std::future<Piece> piece;
+  };
+
+  static FileVersion read_file_version(const std::filesystem::path& path);
+  FileVersion find_requested_file(const Request& request);
   // Passes each run of samples between two commands to advance_playhead.
   void run_block(Duration space_time, int64_t sample_count, const std::function<void(int64_t)>& advance_playhead);
   void apply_requests(Duration space_time);
@@ -79,8 +96,10 @@ class MusicPlayer {
   bool complete_request(QueuedRequest& request, Duration space_time);
   bool apply_request(QueuedRequest& request, Duration space_time);
   bool poll_load(QueuedRequest& request);
-  // Returns whether loading_piece_ has the result for `request`. Throws InputError if the decoding cannot start.
-  bool poll_decoding(const QueuedRequest& request);
+  // Returns whether decoding_ has the result for `request`. Throws InputError if the decoding cannot start.
+  bool poll_decoding(const QueuedRequest& request, bool is_preload);
+  // Returns false while decoding_ and discarded_piece_ both still run.
+  bool discard_decoding();
   void preload_piece(Duration space_time);
   // Advances the playhead from lagging_time_ to space_time.
   void catch_up_playhead(Duration space_time);
@@ -98,11 +117,8 @@ class MusicPlayer {
   std::multimap<Duration, QueuedRequest> scheduled_requests_;
   std::deque<QueuedRequest> due_requests_;
   uint64_t request_count_ = 0;
-  // These four are of the first due request, or of the next scheduled load.
-  std::future<Piece> loading_piece_;
-  std::filesystem::path loading_path_;
-  uint64_t loading_sequence_ = 0;
-  bool is_decoding_ = false;
+  std::optional<Decoding> decoding_;    // Of the first due request, or of the next scheduled load.
+  std::future<Piece> discarded_piece_;  // Its destructor would wait for the decoder.
   // While late commands apply, the time at which the playhead had its state.
   std::optional<Duration> lagging_time_;
   uint64_t revision_ = 0;

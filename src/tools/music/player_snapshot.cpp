@@ -54,7 +54,7 @@ nlohmann::json MusicPlayer::make_snapshot(Duration space_time) const {
                           {"requests", nlohmann::json::array()}};
   for (const auto& [path, tempo] : tempos_) snapshot["tempos"][path.native()] = tempo;
   for (const auto& [sequence, request] : requests) {
-    const bool is_decoding = is_decoding_ && sequence == loading_sequence_;
+    const bool is_decoding = decoding_ && decoding_->is_running && decoding_->sequence == sequence;
     snapshot["requests"].push_back(format_request(*request, space_time, is_decoding));
   }
   return snapshot;
@@ -78,6 +78,7 @@ void MusicPlayer::restore_snapshot(const nlohmann::json& snapshot, Duration spac
   try {
     restore_playhead(snapshot);
   } catch (const InputError& error) {
+    set_piece({}, {});  // A waiting `play` must not start the only piece that is left.
     record_error(error.what(), std::nullopt);
     on_result(error_);
   }

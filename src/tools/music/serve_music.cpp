@@ -1,11 +1,8 @@
 #include <fmt/core.h>
 
-#include <atomic>
-#include <csignal>
 #include <thread>
 
 #include "platform/runtime/address_text.h"
-#include "platform/runtime/ignored_signal.h"
 #include "sdk/client/publisher_inspection.h"
 #include "sdk/client/track_inspection.h"
 #include "tools/audio/music_message.h"
@@ -16,6 +13,7 @@
 #include "tools/osc/space_time.h"
 #include "tools/osc/state_file.h"
 #include "tools/stream_io/connection_log.h"
+#include "tools/stream_io/stop_signals.h"
 #include "tools/stream_io/stream_commands.h"
 #include "tools/stream_io/track_calls.h"
 
@@ -32,14 +30,6 @@ constexpr Duration kDefaultLeadMargin = 200ms;
 constexpr Duration kMaxCommandAge = 5s;
 // Bounds the work between two blocks.
 constexpr int kMaxPacketsPerBlock = 100;
-
-std::atomic<bool> is_stop_requested = false;
-
-void handle_stop_signals() {
-  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
-    if (!is_signal_ignored(signal_number)) std::signal(signal_number, [](int) { is_stop_requested = true; });
-  }
-}
 
 viewcast_track_client_options make_track_options(const ServeOptions& options) {
   return {.format = audio::kMusicFormat,
@@ -64,7 +54,7 @@ class MusicServer {
     set_reliable_subscriptions(*subscriber_, {"*/cues", fmt::format("*{}", kPageTrackSuffix)});
   }
 
-  void serve() {
+  [[noreturn]] void serve() {
     connection_log_.wait_for_connection(publisher_);
     const Duration deadline = get_space_deadline(*publisher_.get_handle());
     lead_ = options_.lead_ms ? *options_.lead_ms * 1ms : std::min(deadline + kDefaultLeadMargin, audio::kMaxMusicLead);
@@ -74,7 +64,7 @@ class MusicServer {
       player_.restore_snapshot(snapshot, get_render_time(start_time),
                                std::bind_front(&MusicServer::report_result, this, "before the restart", std::nullopt));
     });
-    handle_stop_signals();
+    const StopDeferral stop_deferral;
     write_log_line("the music player listens on {}, and sends {} ms ahead\n{}{}",
                    format_socket_address(socket_.get_local_address()), lead_ / 1ms, player_.describe_state(),
                    player_.describe_pieces());
@@ -88,7 +78,11 @@ class MusicServer {
       space_offset_ = space_clock_.read_offset(publisher_);
       receive_commands();
       publish_block(capture_time);
-      if (is_stop_requested) return store_state(capture_time + kBlockDuration);
+      if (is_stop_requested()) {
+        store_state(capture_time + kBlockDuration);
+        state_file_.wait_for_write();
+        end_process_by_stop_signal();
+      }
       if (state_file_.is_write_due(capture_time + kBlockDuration, player_.get_revision()))
         store_state(capture_time + kBlockDuration);
       connection_log_.record_state(publisher_);

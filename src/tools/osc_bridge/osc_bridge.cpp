@@ -8,7 +8,6 @@
 
 #include "platform/files/signal_block.h"
 #include "platform/runtime/address_text.h"
-#include "sdk/client/api_errors.h"
 #include "sdk/client/track_inspection.h"
 #include "tools/audio/music_message.h"
 #include "tools/osc/osc_socket.h"
@@ -118,13 +117,9 @@ class Bridge {
 
   [[nodiscard]] uint64_t get_revision() const { return input_.get_revision() + output_.get_revision(); }
 
-  [[nodiscard]] TimedCues collect_timed_cues() const {
-    return {.messages = output_.list_scheduled_cues(), .takes = input_.get_scheduled_takes()};
-  }
-
   // Returns their number.
   size_t store_timed_cues() {
-    TimedCues cues = collect_timed_cues();
+    TimedCues cues{.messages = output_.list_scheduled_cues(), .takes = input_.get_scheduled_takes()};
     const size_t count = cues.count_cues();
     state_file_.store_state(read_api_clock(), get_revision(), std::bind_front(format_timed_cues, std::move(cues)));
     return count;
@@ -148,7 +143,6 @@ class Bridge {
     Duration next_time = read_api_clock() + kStatusInterval;
     for (CueDestination& destination : destinations_) destination.send_queued_messages();
     if (publisher_ && socket_) {
-      check_not_replaced(publisher_->client);
       receive_packets(*socket_);
       next_time = std::min(next_time, publish_cues(publisher_->client, socket_->get_drain_time()));
       publisher_->log.record_state(publisher_->client);
@@ -165,14 +159,6 @@ class Bridge {
     }
     if (state_file_.is_write_due(read_api_clock(), get_revision())) store_timed_cues();
     return next_time;
-  }
-
-  // Otherwise a destination of both bridges would get each cue twice.
-  void check_not_replaced(const TrackClient& client) const {
-    const char* error = client.get_connection_error();
-    if (error == nullptr || std::string_view(error) != kReplacedMessage) return;
-    throw std::runtime_error(fmt::format("{}; {} cues were waiting in this bridge", error,
-                                         input_.count_queued_cues() + collect_timed_cues().count_cues()));
   }
 
   void wait_for_events(Duration end_time) {

@@ -205,7 +205,7 @@ TEST_F(MusicPlayerTest, ARestoredPlayerContinuesWhereTheMusicWouldBe) {
   results_.clear();
   restored.restore_snapshot(snapshot, 13s, [&](const std::string& error) { results_.push_back(error); });
   EXPECT_THAT(results_, ElementsAre(HasSubstr("is no longer a piece")));
-  EXPECT_THAT(restored.describe_state(), HasSubstr("duet.wav: paused at 0:00.0 of 0:04.0; scheduled commands: 1"));
+  EXPECT_THAT(restored.describe_state(), HasSubstr("no piece is loaded; scheduled commands: 1"));
 }
 
 TEST_F(MusicPlayerTest, ARestoredPlayerFindsItsPieceUnderAnotherSpellingOfTheDirectory) {
@@ -241,6 +241,23 @@ TEST_F(MusicPlayerTest, ATimedLoadIsDecodedAheadSoThatItsPieceStartsWhole) {
   while (get_attempt_count() == 1) player.render_block(0s, 1);
   EXPECT_EQ(player.get_status()["piece"], "");
   EXPECT_EQ(std::ranges::count(player.render_block(10s, kSecond), kLevel), 2 * kSecond);
+}
+
+TEST_F(MusicPlayerTest, ALoadDoesNotWaitForTheDecodingOfACancelledOne) {
+  write_piece("short.wav");
+  write_piece("long.wav");
+  std::promise<void> load_end;
+  MusicPlayer player({directory_.get_path()}, [&](const std::filesystem::path& path) {
+    if (path.filename() == "long.wav") load_end.get_future().wait();
+    return load_piece(path);
+  });
+  send_command(player, "load", {"long"}, 30s);
+  player.render_block(0s, 1);
+  send_command(player, "cancel");
+  send_command(player, "load", {"short"});
+  wait_for_results(player, 2);
+  EXPECT_EQ(player.get_status()["piece"], "short.wav");
+  load_end.set_value();
 }
 
 TEST_F(MusicPlayerTest, AnErrorStaysUntilAStatusHasCarriedIt) {
