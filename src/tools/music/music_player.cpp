@@ -207,9 +207,9 @@ void MusicPlayer::preload_piece(Duration space_time) {
   const auto end = scheduled_requests_.upper_bound(space_time + kPreloadTime);
   const auto entry = std::find_if(scheduled_requests_.begin(), end, is_load);
   try {
-    const bool is_current =
-        entry != end && !entry->second.is_preload_refused &&
-        (!poll_decoding(entry->second, /*is_preload=*/true) || decoding_->file == read_file_version(decoding_->file.path));
+    const bool is_current = entry != end && !entry->second.is_preload_refused &&
+                            (!poll_decoding(entry->second, /*is_preload=*/true) ||
+                             decoding_->file == read_file_version(decoding_->file.path));
     if (!is_current) discard_decoding();
   } catch (const InputError&) {
     entry->second.is_preload_refused = true;  // The load is tried again at its time, and then reports its error.
