@@ -75,14 +75,21 @@ void MusicPlayer::restore_snapshot(const nlohmann::json& snapshot, Duration spac
   for (const auto& [path, tempo] : snapshot.at("tempos").items())
     tempos_[find_listed_path(pieces_, path)] = tempo.get<Tempo>();
   if (const auto tempo = tempos_.find(piece_path_); tempo != tempos_.end()) playhead_.set_tempo(tempo->second);
+  std::vector<Request> requests;
+  for (const nlohmann::json& entry : snapshot.at("requests")) requests.push_back(parse_request(entry, on_result));
   try {
     restore_playhead(snapshot);
   } catch (const InputError& error) {
-    set_piece({}, {});  // A waiting `play` must not start the only piece that is left.
-    record_error(error.what(), std::nullopt);
+    // The commands before the next load are for the lost piece, and must not start another one.
+    Duration load_time = Duration::max();
+    for (const Request& request : requests) {
+      if (request.command.action == Action::kLoad) load_time = std::min(load_time, *request.space_time);
+    }
+    const size_t count = std::erase_if(requests, [&](const Request& request) { return *request.space_time < load_time; });
+    record_error(fmt::format("{}; {} commands that waited for it are dropped", error.what(), count), std::nullopt);
     on_result(error_);
   }
-  for (const nlohmann::json& entry : snapshot.at("requests")) add_request(parse_request(entry, on_result));
+  for (Request& request : requests) add_request(std::move(request));
   const Duration snapshot_time(snapshot.at("space_time_us").get<int64_t>());
   skip_block(snapshot_time, audio::to_sample_count(space_time - snapshot_time));
   ++revision_;

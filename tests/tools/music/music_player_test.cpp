@@ -204,8 +204,8 @@ TEST_F(MusicPlayerTest, ARestoredPlayerContinuesWhereTheMusicWouldBe) {
   MusicPlayer restored({directory_.get_path()});
   results_.clear();
   restored.restore_snapshot(snapshot, 13s, [&](const std::string& error) { results_.push_back(error); });
-  EXPECT_THAT(results_, ElementsAre(HasSubstr("is no longer a piece")));
-  EXPECT_THAT(restored.describe_state(), HasSubstr("no piece is loaded; scheduled commands: 1"));
+  EXPECT_THAT(results_, ElementsAre(HasSubstr("is no longer a piece; 1 commands")));
+  EXPECT_EQ(restored.describe_state(), "duet.wav: paused at 0:00.0 of 0:04.0");
 }
 
 TEST_F(MusicPlayerTest, ARestoredPlayerFindsItsPieceUnderAnotherSpellingOfTheDirectory) {
