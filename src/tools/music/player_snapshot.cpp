@@ -85,7 +85,8 @@ void MusicPlayer::restore_snapshot(const nlohmann::json& snapshot, Duration spac
     for (const Request& request : requests) {
       if (request.command.action == Action::kLoad) load_time = std::min(load_time, *request.space_time);
     }
-    const size_t count = std::erase_if(requests, [&](const Request& request) { return *request.space_time < load_time; });
+    const size_t count =
+        std::erase_if(requests, [&](const Request& request) { return *request.space_time < load_time; });
     record_error(fmt::format("{}; {} commands that waited for it are dropped", error.what(), count), std::nullopt);
     on_result(error_);
   }
