@@ -10,6 +10,7 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [With TLS, the manual's `air off` failed](bug-air-off-fails-with-tls.md)
 - [After a certificate's renewal, `air off` gave a remedy that did not apply](bug-air-off-misleads-after-certificate-renewal.md)
 - [After Ctrl-C on a source, `air off` exited with 3](bug-air-off-names-source-after-ctrl-c.md)
+- [A reliable subscription through an asymmetric route skipped its first messages, without a gap](bug-asymmetric-route-skips-first-reliable-messages.md)
 - [The audience stays blank while only the origin's standby reaches the edges](bug-audience-blank-beside-reachable-standby.md)
 - [short pauses of a source make `audio receive` miss `--delay-ms`](bug-audio-pause-delays-voice.md)
 - [`audio send` exits with a false sample rate](bug-audio-send-exits-with-false-rate.md)
@@ -37,6 +38,7 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [A second export deleted the first one's file](bug-concurrent-export-deletes-other-mp4.md)
 - [Two installers at once lost a confirmed revocation](bug-concurrent-installers-lose-revocation.md)
 - [a page's command that is confirmed just before a crash is lost](bug-confirmed-page-command-is-lost-in-crash.md)
+- [An older space file that was copied without its time restored withdrawn access](bug-copied-space-file-restores-access.md)
 - [Bug: a copy moves below a relay that no longer waits for it, and evicts another track](bug-copy-moves-below-relay-that-no-longer-waits.md)
 - [an edge that was short of CPU time while it sent nothing refuses every stream for good](bug-cpu-limit-of-zero-never-ends.md)
 - [frames that depend on off-air pictures leave the studio](bug-cut-off-camera-leaks-dependent-frames.md)
@@ -96,6 +98,7 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [a person during `--learn-room` erases the dancers](bug-learned-room-keeps-passer-by.md)
 - [A long gap stalled a reliable subscription that had no live packets](bug-long-gap-stalls-subscription-without-live-route.md)
 - [A damaged MP3 file, or a WAV file of over 4 GiB, was cut short without a message](bug-long-or-damaged-piece-is-cut-short.md)
+- [An outage of 10 minutes or a power cut hid a publisher's last messages, without a gap](bug-long-outage-or-power-cut-hides-last-messages.md)
 - [Longer routes are taken for a full downlink](bug-longer-routes-raise-downlink-headroom.md)
 - [a gap is `lost` although another gateway has the messages](bug-lost-gap-ignores-other-caches.md)
 - [`merge` dropped audio after a read error](bug-merge-drops-audio-after-read-error.md)
@@ -176,6 +179,7 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [A silent connection to an edge never timed out](bug-silent-standby-never-times-out.md)
 - [`viewcastsink` takes the arrival times of a source behind a mixer as exact](bug-sink-misses-source-behind-mixer.md)
 - [A reliable subscriber gets neither messages nor a gap for a publisher that its site has forgotten](bug-site-forgets-exited-publishers.md)
+- [A message that was fetched late had a capture time outside its stated error](bug-skewed-oscillator-misdates-repaired-messages.md)
 - [A browser keeps a slow edge, and an edge needs 4 to 8 s to leave a slow parent](bug-slow-edge-or-parent-is-kept.md)
 - [At 0.1 frames per second, every take was incomplete](bug-slow-frame-rate-fails-every-take.md)
 - [Bug: key frames that a thin uplink makes late are refused as `unreachable`](bug-slow-key-frames-are-called-unreachable.md)

@@ -7,8 +7,10 @@
 - **Cause:** A buffer that expired without knowing its start took the first message that it had as that start.
 - **Fix:** It takes the earliest start that the track's declared rate permits since the subscription, and reports those messages
   as lost. Waiting for the answer would withhold the buffered messages of a site that never returns.
-- **Cost:** That gap can include messages from before the subscription. The seed 55003838 now fails for that reason, with
-  `reliable.start`, and passed before. Its subscriber started within a one-way cut of 72 s, so no request of it was ever answered.
-  `AnEndedEpochWithAnUnansweredStart*` has the same inputs, and there the gap is true.
-- **Tests:** `AnUnansweredStartYieldsAGapForEachMessageThatTheSubscriptionMayCover` and
-  `AnEndedEpochWithAnUnansweredStartYieldsItsGapBeforeItsSuccessor`.
+- **Cost:** That gap can include messages from before the subscription. The seed 55003838 failed for that reason, with
+  `reliable.start`. Its subscriber started within a one-way cut of 72 s, so no request of it was ever answered.
+- **Fix of that cost:** The catalog states a lower bound of an ended epoch's age, from 1 s on. If it exceeds the subscription's age, the
+  subscriber needs no answer. For a running or younger epoch, the gap can still include the messages that the rate permits in 0.4 s.
+- **Tests:** `AnUnansweredStartYieldsAGapForEachMessageThatTheSubscriptionMayCover`,
+  `AnEndedEpochWithAnUnansweredStartYieldsItsGapBeforeItsSuccessor`, `AnEpochThatIsOlderThanTheSubscriptionNeedsNoRequest`, and that seed's
+  stored schedule.

@@ -16,7 +16,7 @@
 
 ## What no fix can cover
 
-- An older file that is copied without its time has the same content and time as a deliberate edit back to that content, which
-  must be installed. `copied_older_space_file_restores_access` is expected to fail.
+- An older file that is copied without its time has the same content and time as a deliberate edit back to that content. So
+  [`bundle` asks for a confirmation](bug-copied-space-file-restores-access.md) of both.
 - A new machine has no record of what was withdrawn, and a restored image has none either. Neither knows that the token of such
   an image is withdrawn.

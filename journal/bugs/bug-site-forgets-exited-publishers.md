@@ -15,6 +15,4 @@
   `only_gateway_loses_confirmed_page_command`, `wildcard_recording_misses_restarted_site`,
   `ARestartedSiteReportsTheMessagesOfAnExitedPublisherInAGap`, `EachOutageYieldsOneGapForThePublishersThatHaveLeftTheCatalog` and
   `ACommandIsConfirmedOnceTheDiskHasItsSequenceNumberOrHasStalled`.
-- **Open:** The loss is still silent after an outage of 10 minutes, with a lost or unwritable state directory, and for the last
-  second before a crash of the publisher and all gateways. `ReliableTrackTest.ExpectedFailure*` shows the first and the last. A
-  listing without an end would let old tracks fill the space's 256 routes, and a receipt that waits for the disk would make the publisher repeat every packet.
+- **Later:** [Long outages and power cuts](bug-long-outage-or-power-cut-hides-last-messages.md) yield a gap too.

@@ -6,5 +6,6 @@
   5 s. If the subscribing site's active gateway crashed meanwhile, the first 8 or 9 messages after the stall were lost.
   A crash at the relay, a changed route or a relay of 0.3.0 cost 4 or 5. One run without a relay lost none.
 - **Cause:** By reading, a standby does not inherit `DataSubscriptionHistory`, and that history holds only former parents.
-- **Fix:** None was tried.
-- **Test:** The case `takeover_forgets_stalled_track`, which lost 0 and 5 messages in two runs.
+- **Fix:** A stalled track has an ended route. A site that needs the track subscribes at that route's parent too, unless the publisher has
+  reported its exit. That needs no state from a predecessor.
+- **Tests:** `ATakeoverKeepsTheSubscriptionToAStalledTrack`, and the case `takeover_forgets_stalled_track`.

@@ -5,5 +5,6 @@
   publisher did not confirm the end". After 5 s they exited with 0.
 - **Cause:** A gateway lists a track for 2 s after its publisher's last packet, and a native publisher does not announce
   its exit. The recorder cannot tell that from a publisher that is cut off.
-- **Fix:** Open. A publisher could close its track, as a page does.
-- **Test:** `KnownIssue.track_stopped_before_take_fails_it`.
+- **Fix:** A publisher that exits reports that to its gateways for `air off`. They now list its track as closed, as that of a page.
+- **Open:** A publisher that crashes in those 2 s equals one that is cut off.
+- **Test:** `track_stopped_before_take_fails_it`.

@@ -64,9 +64,9 @@ class EdgeInstallerTest(unittest.TestCase):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             os.kill(int((self.root / "pid").read_text()), signal.SIGKILL)
 
-    def write_bundles(self, text):
+    def write_bundles(self, text, *options):
         (self.root / "space.toml").write_text(text)
-        run_program(EXECUTABLE, "bundle", "space.toml", cwd=self.root)
+        run_program(EXECUTABLE, "bundle", "space.toml", *options, cwd=self.root)
         path = self.bundle / "edge.toml"
         path.write_text(re.sub("listen = .*", 'listen = "127.0.0.1:0"', path.read_text()))
 
@@ -191,7 +191,7 @@ class EdgeInstallerTest(unittest.TestCase):
 
     def test_a_key_that_is_replaced_after_a_public_show_is_withdrawn(self):
         for key_name in ("shop", "other"):
-            self.write_bundles(SPACE_FILE)
+            self.write_bundles(SPACE_FILE, "--restore-access")
             self.assertEqual(self.install_bundle().stdout, b"reloaded\n")
             self.create_key(key_name)
             self.write_ticket_bundles(key_name=key_name)
@@ -219,7 +219,8 @@ class EdgeInstallerTest(unittest.TestCase):
         result = subprocess.run([EXECUTABLE, "bundle", space_file], capture_output=True, check=False)
         self.assertEqual(result.returncode, 2)
         self.assertIn(b"eu-edge-0 public, eu-edge-0 show;", result.stderr)
-        (self.root / "space/access-times.txt").unlink()  # Only the edge's machine still knows of the tickets.
+        for name in ("access-times.txt", "access-grants.txt"):
+            (self.root / "space" / name).unlink()  # Only the edge's machine still knows of the tickets.
         run_program(EXECUTABLE, "bundle", space_file)
         self.assertIn(b"public is from an older space file", self.install_bundle().stderr)
         self.assertFalse(self.read_installed_audience()["public"])
@@ -234,6 +235,6 @@ class EdgeInstallerTest(unittest.TestCase):
         self.write_ticket_bundles()
         (self.root / "space.toml").write_text(SPACE_FILE)
         os.utime(self.root / "space.toml", (2**32, 2**32))
-        run_program(EXECUTABLE, "bundle", "space.toml", cwd=self.root)
+        run_program(EXECUTABLE, "bundle", "space.toml", "--restore-access", cwd=self.root)
         self.write_ticket_bundles()
         self.assertEqual(self.install_bundle().stdout, b"reloaded\n")

@@ -1,8 +1,8 @@
 // Decides when the host writes the DataEpochTable to its disk, and tells which revision is there.
 //
 // A publisher's exit and a page's command are written at once, because only the gateways then know of the messages.
-// Other changes are written once in kWriteInterval, because a running publisher reports its last sequence number
-// itself.
+// So is a message after a silence. Other changes are written once in kWriteInterval, and the records then state that
+// messages may be missing.
 #pragma once
 
 #include "core/data_tracks/data_epoch_table.h"

@@ -1,21 +1,36 @@
 #include "core/data_tracks/data_epoch_table.h"
 
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <ranges>
+#include <set>
 #include <utility>
-
-#include "core/privacy/access_control.h"
 
 namespace viewcast {
 namespace {
 
 // Between two updates, the table also holds what the siblings have added.
 constexpr size_t kMaxTableSize = 4 * DataEpochTable::kMaxSiteEpochCount;
-// A subscriber may still request an epoch that has left the catalog. Without the summary, its start would be unknown.
-constexpr Duration kUnlistedRetentionTime = 2 * kDataLogDuration;
 // Longer than a publisher stays admitted after its exit.
 constexpr Duration kAdmissionTimeout = 3s;
+// A restarted gateway has its siblings' entries after this time.
+constexpr Duration kReplicaTimeout = 3s;
+// An epoch is streaming while its messages are at most this far apart.
+constexpr Duration kMaxStreamingInterval = 2s;
+// Siblings derive the same id for an epoch's placeholder.
+constexpr uint32_t kPlaceholderEpochMask = 1U << 31;
+// The values of EndedDataEpoch::min_age. They are few, because each change sends the catalog to every subscriber.
+constexpr std::array<Duration, 4> kListedAges{1s, 10s, 5min, 1h};
+
+EndedDataEpoch make_catalog_entry(TimePoint now, const DataTrackDescriptor& descriptor, const DataSummary& summary) {
+  EndedDataEpoch entry{descriptor, summary.get_last_sequence()};
+  for (const Duration age : kListedAges) {
+    // The margin covers the error of the capture time, and the clocks' skew.
+    if (summary.get_last_capture_time() + age + (age / 10) <= now) entry.min_age = age;
+  }
+  return entry;
+}
 
 }  // namespace
 
@@ -40,7 +55,11 @@ void DataEpochTable::record_packet(TimePoint now, const DataPacket& packet) {
   const uint64_t last_sequence = epoch->summary.get_last_sequence();
   epoch->summary.add_packet(packet);
   epoch->activity_time = now;
-  if (epoch->summary.get_last_sequence() > last_sequence) ++revision_;
+  if (std::exchange(epoch->is_end_unknown, false)) urgent_revision_ = ++revision_;
+  if (epoch->summary.get_last_sequence() == last_sequence) return;
+  ++revision_;
+  if (!epoch->is_streaming) urgent_revision_ = revision_;
+  epoch->is_streaming = now < std::exchange(epoch->message_time, now) + kMaxStreamingInterval;
 }
 
 bool DataEpochTable::close_epoch(const DataTrackId& track, uint32_t epoch) {
@@ -58,7 +77,7 @@ std::vector<DataEpochRecord> DataEpochTable::list_records() const {
                        .last_private_sequence = epoch.summary.get_last_private_sequence(),
                        .last_capture_time = epoch.summary.get_last_capture_time(),
                        .activity_time = epoch.activity_time,
-                       .retention_extension = std::max(off_air_time_, epoch.activity_time) - epoch.activity_time,
+                       .is_end_unknown = epoch.is_end_unknown || (epoch.is_streaming && !epoch.is_closed),
                        .is_closed = epoch.is_closed});
   }
   return records;
@@ -66,10 +85,8 @@ std::vector<DataEpochRecord> DataEpochTable::list_records() const {
 
 void DataEpochTable::restore_records(TimePoint now, std::span<const DataEpochRecord> records) {
   for (const DataEpochRecord& record : records) {
-    const auto& [descriptor, last_sequence] = record.epoch;
-    if (!record.epoch.is_valid() || descriptor.get_id().site != context_.site ||
-        record.activity_time + record.retention_extension + kRetentionTime < now)
-      continue;
+    const auto& [descriptor, last_sequence, min_age] = record.epoch;
+    if (!record.epoch.is_valid() || descriptor.get_id().site != context_.site) continue;
     const TimePoint activity_time = std::min(record.activity_time, now);
     Epoch* epoch = find_or_add_epoch({descriptor.get_id(), descriptor.epoch}, activity_time);
     if (epoch == nullptr) continue;
@@ -77,9 +94,8 @@ void DataEpochTable::restore_records(TimePoint now, std::span<const DataEpochRec
     epoch->summary.add_hole(last_sequence, record.last_private_sequence, std::min(record.last_capture_time, now));
     epoch->activity_time = activity_time;
     epoch->is_closed = record.is_closed;
+    epoch->is_end_unknown = record.is_end_unknown;
     restore_time_ = now;
-    if (record.retention_extension > 0s)
-      off_air_time_ = std::max(off_air_time_, std::min(record.activity_time + record.retention_extension, now));
   }
 }
 
@@ -92,18 +108,22 @@ bool DataEpochTable::merge_entries(TimePoint now, PeerId sibling, std::span<cons
   // An entry without an end_time may have just ended. It then precedes the start of its successor.
   std::map<DataTrackId, TimePoint> max_times;
   for (const DataEpochEntry& entry : std::views::reverse(entries)) {
-    const auto& [descriptor, last_sequence] = entry.epoch;
+    const auto& [descriptor, last_sequence, min_age] = entry.epoch;
     TimePoint& max_time = max_times.try_emplace(descriptor.get_id(), now).first->second;
     const TimePoint time =
         entry.end_time ? std::min(context_.transport.to_local_time(sibling, *entry.end_time), now) : max_time;
     Epoch* epoch = find_or_add_epoch({descriptor.get_id(), descriptor.epoch}, time);
     if (epoch == nullptr) continue;
     max_time = std::min(max_time, epoch->start_time) - 1us;
+    if (entry.end_time && !entry.is_end_unknown && last_sequence >= epoch->summary.get_last_sequence() &&
+        std::exchange(epoch->is_end_unknown, false))
+      ++revision_;
     // Each translation of a time differs slightly, so only an entry with news may move activity_time.
     if (epoch->descriptor && last_sequence <= epoch->summary.get_last_sequence()) continue;
     epoch->descriptor = descriptor;
     epoch->summary.add_hole(last_sequence, entry.last_private_sequence, time);
     epoch->activity_time = std::max(epoch->activity_time, time);
+    if (entry.end_time) epoch->is_end_unknown = entry.is_end_unknown.has_value();
     if (last_sequence > 0) ++revision_;
   }
   return true;
@@ -126,6 +146,7 @@ std::vector<DataEpochEntry> DataEpochTable::list_entries(TimePoint now) const {
       entries.push_back({.epoch = {*epoch.descriptor, epoch.summary.get_last_sequence()},
                          .last_private_sequence = epoch.summary.get_last_private_sequence(),
                          .end_time = epoch.activity_time});
+      if (epoch.is_end_unknown) entries.back().is_end_unknown = true;
     }
   }
   return entries;
@@ -145,33 +166,43 @@ std::vector<DataEpochTable::Epochs::iterator> DataEpochTable::remove_old_epochs(
   });
   std::vector<Epochs::iterator> ended_epochs;
   std::map<DataTrackId, size_t> counts;
-  std::vector<Epochs::iterator> excess_epochs;
-  std::vector<Epochs::iterator> removed_epochs;
-  size_t unlisted_count = 0;
+  std::set<DataTrackId> tracks_with_old_epoch;
+  std::vector<Epochs::iterator> unlisted_epochs;
   for (const Epochs::iterator& entry : candidates) {
     Epoch& epoch = entry->second;
-    const TimePoint unlisting_time = get_unlisting_time(epoch.activity_time);
-    epoch.is_listed = now < unlisting_time && ended_epochs.size() < kMaxSiteEpochCount &&
-                      ++counts[entry->first.first] <= kMaxEndedEpochCount;
-    if (epoch.is_listed) {
-      ended_epochs.push_back(entry);
-      continue;
-    }
-    if (now < unlisting_time) excess_epochs.push_back(entry);
-    if (now >= unlisting_time + kUnlistedRetentionTime || ++unlisted_count > kMaxSiteEpochCount)
-      removed_epochs.push_back(entry);
+    const DataTrackId& track = entry->first.first;
+    const bool is_retained =
+        now < epoch.activity_time + kRetentionTime ||
+        (epoch.descriptor && epoch.summary.get_last_sequence() > 0 && tracks_with_old_epoch.insert(track).second);
+    epoch.is_listed = is_retained && ended_epochs.size() < kMaxSiteEpochCount && ++counts[track] <= kMaxEndedEpochCount;
+    (epoch.is_listed ? ended_epochs : unlisted_epochs).push_back(entry);
   }
-  for (const Epochs::iterator& entry : std::views::reverse(excess_epochs)) merge_epoch(entry->first, entry->second);
-  for (const Epochs::iterator& entry : removed_epochs) epochs_.erase(entry);
+  for (const Epochs::iterator& entry : std::views::reverse(unlisted_epochs)) merge_epoch(entry->first, entry->second);
+  for (const Epochs::iterator& entry : std::views::drop(unlisted_epochs, kMaxSiteEpochCount)) epochs_.erase(entry);
   const auto get_activity_time = [](const auto& entry) { return entry.second.activity_time; };
-  std::erase_if(merged_epochs_, [&](const auto& entry) { return now >= get_unlisting_time(get_activity_time(entry)); });
   while (merged_epochs_.size() > kMaxSiteEpochCount)
     merged_epochs_.erase(std::ranges::min_element(merged_epochs_, {}, get_activity_time));
   return ended_epochs;
 }
 
-TimePoint DataEpochTable::get_unlisting_time(TimePoint activity_time) const {
-  return std::max(activity_time, off_air_time_) + kRetentionTime;
+void DataEpochTable::add_placeholder_epochs(TimePoint now) {
+  if (context_.config.site_gateways.size() > 1 && now < restore_time_ + kReplicaTimeout) return;
+  for (auto& [key, epoch] : epochs_) {
+    const auto& [track, id] = key;
+    if (!epoch.is_end_unknown || !epoch.descriptor ||
+        !(has_successor(now, track, id) || is_log_expired(now, track, id)))
+      continue;
+    Epoch* placeholder = find_or_add_epoch({track, id ^ kPlaceholderEpochMask}, epoch.start_time + 1us);
+    if (placeholder == nullptr) continue;
+    placeholder->descriptor = epoch.descriptor;
+    placeholder->descriptor->epoch ^= kPlaceholderEpochMask;
+    const bool is_private = epoch.summary.get_last_private_sequence() == epoch.summary.get_last_sequence();
+    placeholder->summary.add_hole(1, is_private ? 1 : 0, std::min(epoch.activity_time + kMaxStreamingInterval, now));
+    placeholder->activity_time = epoch.activity_time + 1us;
+    placeholder->is_closed = true;
+    epoch.is_end_unknown = false;
+    ++revision_;
+  }
 }
 
 void DataEpochTable::merge_epoch(const Key& key, Epoch& epoch) {
@@ -190,19 +221,19 @@ void DataEpochTable::merge_epoch(const Key& key, Epoch& epoch) {
   epoch.merged_sequence = last_sequence;
   if (epoch.activity_time < merged.activity_time) return;
   merged.newest_epoch = key.second;
+  merged.newest_last_sequence = last_sequence;
   merged.activity_time = epoch.activity_time;
 }
 
 DataEpochTable::Routes DataEpochTable::update_epochs(TimePoint now,
                                                      std::span<const DataTrackDescriptor> admitted_tracks) {
-  if (context_.access->is_off_air(std::nullopt)) {
-    off_air_time_ = now;
-    if (!epochs_.empty() && off_air_revision_timer_.poll_expiry(now)) ++revision_;
-  }
   for (const DataTrackDescriptor& descriptor : admitted_tracks) {
     if (Epoch& epoch = epochs_[{descriptor.get_id(), descriptor.epoch}]; !epoch.is_running) epoch.start_time = now;
   }
-  for (Epoch& epoch : std::views::values(epochs_)) epoch.is_running = false;
+  for (Epoch& epoch : std::views::values(epochs_)) {
+    epoch.is_running = false;
+    if (now >= epoch.message_time + kMaxStreamingInterval && std::exchange(epoch.is_streaming, false)) ++revision_;
+  }
   std::map<DataTrackId, DataRoute> routes;
   for (const DataTrackDescriptor& descriptor : admitted_tracks) {
     Epoch& epoch = epochs_[{descriptor.get_id(), descriptor.epoch}];
@@ -211,15 +242,16 @@ DataEpochTable::Routes DataEpochTable::update_epochs(TimePoint now,
     epoch.is_running = epoch.is_listed = true;
     routes[descriptor.get_id()].descriptor = descriptor;
   }
+  add_placeholder_epochs(now);
   for (const Epochs::iterator& entry : remove_old_epochs(now)) {
     const Epoch& epoch = entry->second;
     if (!epoch.descriptor) continue;
     DataRoute& route = routes.try_emplace(entry->first.first, DataRoute{*epoch.descriptor}).first->second;
-    route.ended_epochs.insert(route.ended_epochs.begin(), {*epoch.descriptor, epoch.summary.get_last_sequence()});
+    route.ended_epochs.insert(route.ended_epochs.begin(), make_catalog_entry(now, *epoch.descriptor, epoch.summary));
   }
   for (const auto& [track, merged] : merged_epochs_) {
-    routes.try_emplace(track, DataRoute{merged.descriptor}).first->second.merged_epoch =
-        MergedDataEpoch{{merged.descriptor, merged.summary.get_last_sequence()}, merged.newest_epoch};
+    routes.try_emplace(track, DataRoute{merged.descriptor}).first->second.merged_epoch = MergedDataEpoch{
+        make_catalog_entry(now, merged.descriptor, merged.summary), merged.newest_epoch, merged.newest_last_sequence};
   }
   Routes result;
   for (auto& [track, route] : routes) {

@@ -6,6 +6,13 @@
 //
 // Every gateway of the site has a table, and adds the entries of its siblings, so one restart loses none. Each also
 // stores its table, so that after a restart of all of them a subscriber gets a gap for the messages that it lacks.
+//
+// Invariant: no message leaves the catalog because of its age, since an outage has no maximum duration. A track's old
+// epochs shrink to two entries: the newest one, and a MergedDataEpoch for all earlier ones.
+//
+// Invariant: a stored record has the epoch's last sequence number, or is marked is_end_unknown. If neither the
+// publisher nor a sibling supplies that number after a restart, the table adds a placeholder epoch with one message,
+// which subscribers get as a gap.
 #pragma once
 
 #include <map>
@@ -22,18 +29,18 @@ struct DataEpochRecord {
   uint64_t last_private_sequence = 0;
   TimePoint last_capture_time;
   TimePoint activity_time;
-  Duration retention_extension{};  // From activity_time to the last time off the air, if that is later.
+  bool is_end_unknown = false;  // Later messages may have arrived without a write.
   bool is_closed = false;
 
   static auto tie_fields(auto& self) {
     return std::tie(self.epoch, self.last_private_sequence, self.last_capture_time, self.activity_time,
-                    self.retention_extension, self.is_closed);
+                    self.is_end_unknown, self.is_closed);
   }
 };
 
 class DataEpochTable {
  public:
-  // How long an ended epoch stays listed. It starts again when the site goes on the air.
+  // Of a track's epochs that ended longer ago, only the newest with a message is listed.
   static constexpr Duration kRetentionTime = 10min;
   // Of all tracks. Past this or kMaxEndedEpochCount, the oldest epoch is unlisted, and joins its track's
   // MergedDataEpoch.
@@ -54,13 +61,15 @@ class DataEpochTable {
   Routes update_epochs(TimePoint now, std::span<const DataTrackDescriptor> admitted_tracks);
   // No process but the gateways will have the epoch's messages. Returns false if it is unknown or already closed.
   bool close_epoch(const DataTrackId& track, uint32_t epoch);
-  // Adds the valid records of an earlier process that are within kRetentionTime. Their times are on this one's clock.
+  // Adds the valid records of an earlier process. Their times are on this one's clock.
   void restore_records(TimePoint now, std::span<const DataEpochRecord> records);
 
   // Of the epochs that have a message.
   [[nodiscard]] std::vector<DataEpochRecord> list_records() const;
-  // It rises with each new message, with each closed epoch, and periodically while the site is off the air.
+  // It rises with each change of the records.
   [[nodiscard]] uint64_t get_revision() const { return revision_; }
+  // The last revision with a message that earlier records neither have nor announce with is_end_unknown.
+  [[nodiscard]] uint64_t get_urgent_revision() const { return urgent_revision_; }
   // For the siblings, each track's in the order of the catalog.
   [[nodiscard]] std::vector<DataEpochEntry> list_entries(TimePoint now) const;
   // Null for an unknown epoch.
@@ -79,6 +88,9 @@ class DataEpochTable {
     DataSummary summary;
     TimePoint activity_time = kDistantPast;  // Of its newest packet or admission.
     TimePoint start_time = kDistantPast;     // When it was added, or last began to run.
+    TimePoint message_time = kDistantPast;   // Of the last arrival of a new message.
+    bool is_streaming = false;               // Its messages arrive too often for a write of each.
+    bool is_end_unknown = false;             // Since a restore.
     bool is_running = false;
     bool is_listed = true;
     bool is_closed = false;
@@ -87,6 +99,7 @@ class DataEpochTable {
   struct MergedEpoch {
     DataTrackDescriptor descriptor;
     uint32_t newest_epoch = 0;
+    uint64_t newest_last_sequence = 0;
     DataSummary summary;
     TimePoint activity_time = kDistantPast;
   };
@@ -96,10 +109,12 @@ class DataEpochTable {
   Epoch* find_or_add_epoch(const Key& key, TimePoint start_time);
   // Whether a sibling has admitted the epoch, and this gateway still admits its predecessor.
   [[nodiscard]] bool awaits_admission(TimePoint now, const Epochs::value_type& entry) const;
-  // Unlists those past a limit, removes them later, and returns the listed ended epochs, the newest first.
+  // Unlists those past a limit, and returns the listed ended epochs, the newest first. The newest kMaxSiteEpochCount of
+  // the unlisted ones stay in the table, because a subscriber may still request them.
   std::vector<Epochs::iterator> remove_old_epochs(TimePoint now);
   void merge_epoch(const Key& key, Epoch& epoch);
-  [[nodiscard]] TimePoint get_unlisting_time(TimePoint activity_time) const;
+  // For each epoch whose end is unknown, once its publisher can no longer state it.
+  void add_placeholder_epochs(TimePoint now);
   // Null unless `epoch` is the id of the track's merged epoch.
   [[nodiscard]] const MergedEpoch* find_merged_epoch(const DataTrackId& track, uint32_t epoch) const;
 
@@ -107,9 +122,8 @@ class DataEpochTable {
   Epochs epochs_;
   std::map<DataTrackId, MergedEpoch> merged_epochs_;  // Past kMaxSiteEpochCount, the oldest is removed.
   uint64_t revision_ = 0;
-  IntervalTimer off_air_revision_timer_{10s};
+  uint64_t urgent_revision_ = 0;
   TimePoint restore_time_ = kDistantPast;
-  TimePoint off_air_time_ = kDistantPast;  // Of the last update at which the site was off the air.
 };
 
 }  // namespace viewcast

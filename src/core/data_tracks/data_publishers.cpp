@@ -66,6 +66,7 @@ std::vector<DataTrackDescriptor> DataPublishers::admit_tracks(TimePoint now, siz
                       ? "a newer publisher has this track's credential"
                       : find_admission_error(publisher.publication.descriptor, tracks, remote_track_count);
     publisher.is_admitted = grant.error.empty();
+    publisher.publication.descriptor.is_closed = context_.peers.at(peer).is_closed;
     if (publisher.is_admitted) tracks.push_back(publisher.publication.descriptor);
     send_grant(now, peer, std::move(grant));
   }

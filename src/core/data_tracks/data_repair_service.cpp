@@ -131,7 +131,7 @@ void DataRepairService::answer_without_publisher(TimePoint now, DataRepairReques
   if (request.subscription_age) return_gap(1, 1, DataGapReason::kBeforeSubscription);
   uint64_t gap_end_sequence = 0;
   for (const MissingDataMessage& message : request.messages) {
-    if (message.sequence >= gap_end_sequence)
+    if (message.sequence >= gap_end_sequence && message.received_fragment_mask != UINT16_MAX)
       gap_end_sequence = return_gap(message.sequence, kMaxDataSequence, DataGapReason::kLost);
   }
 }

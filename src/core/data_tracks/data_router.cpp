@@ -1,6 +1,7 @@
 #include "core/data_tracks/data_router.h"
 
 #include <algorithm>
+#include <functional>
 
 namespace viewcast {
 namespace {
@@ -16,12 +17,17 @@ Duration apply_hysteresis(Duration delay, Duration previous_delay) {
 
 }  // namespace
 
+Duration get_min_age(const DataRoute& route) {
+  const EndedDataEpoch* epoch = route.merged_epoch ? &route.merged_epoch->epoch : nullptr;
+  if (!route.ended_epochs.empty()) epoch = &route.ended_epochs.back();
+  return epoch != nullptr && epoch->descriptor.epoch == route.descriptor.epoch ? epoch->min_age.value_or(0us) : 0us;
+}
+
 void DataRouter::select_routes(std::span<const DataRoute> local_routes, std::span<const DataNeighbor> neighbors,
                                Duration deadline) {
   Selections selections;
   for (const DataRoute& route : local_routes) selections[route.descriptor.get_id()].route = route;
   for (auto& [track, candidates] : list_candidates(neighbors, deadline)) {
-    if (selections.size() == kMaxDataTrackCount) break;
     const Selection& previous = selections_[track];
     if (std::ranges::all_of(candidates, [](const Candidate& candidate) {
           return candidate.is_indirect || candidate.state != DataTrackState::kAvailable;
@@ -35,6 +41,12 @@ void DataRouter::select_routes(std::span<const DataRoute> local_routes, std::spa
     }
     selections[track] = select_route(std::move(candidates), previous);
   }
+  const auto get_removal_rank = [](const Selections::value_type& entry) {
+    return std::make_tuple(get_min_age(entry.second.route), entry.second.parent != SiteId::kNone,
+                           std::cref(entry.first));
+  };
+  while (selections.size() > kMaxDataTrackCount)
+    selections.erase(std::ranges::max_element(selections, {}, get_removal_rank));
   selections_ = std::move(selections);
 }
 

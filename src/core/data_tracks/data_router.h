@@ -14,6 +14,9 @@ namespace viewcast {
 
 using DataRouteMap = std::map<DataTrackId, DataRoute>;
 
+// EndedDataEpoch::min_age of the track's newest epoch, or 0, as for a running track.
+Duration get_min_age(const DataRoute& route);
+
 // A site with a link to this one.
 struct DataNeighbor {
   SiteId site = SiteId::kNone;
@@ -44,7 +47,7 @@ class DataRouter {
 
   void select_routes(std::span<const DataRoute> local_routes, std::span<const DataNeighbor> neighbors,
                      Duration deadline);
-  // At most kMaxDataTrackCount, the local tracks first.
+  // At most kMaxDataTrackCount. The tracks that ended first are omitted first, and remote ones before local ones.
   [[nodiscard]] const Selections& get_selections() const { return selections_; }
 
  private:

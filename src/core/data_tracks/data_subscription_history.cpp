@@ -11,6 +11,7 @@ constexpr Duration kWithdrawnTrackTimeout = 1h;
 }  // namespace
 
 void DataSubscriptionHistory::update_subscriptions(TimePoint now, const DataRouter::Selections& selections,
+                                                   const DataRouter::Selections& ended_selections,
                                                    const Filter& is_needed,
                                                    std::map<SiteId, DataSubscriptions>& subscriptions) {
   for (const auto& [parent, message] : subscriptions) {
@@ -19,6 +20,15 @@ void DataSubscriptionHistory::update_subscriptions(TimePoint now, const DataRout
       entry.wire_rate = selections.at(track).route.descriptor.get_allocated_rate();
       entry.subscription_times[parent] = now;
     }
+  }
+  for (const auto& [track, selection] : ended_selections) {
+    const DataTrackDescriptor& descriptor = selection.route.descriptor;
+    if (selection.parent == SiteId::kNone || selections.contains(track) || descriptor.is_closed ||
+        get_min_age(selection.route) >= kWithdrawnTrackTimeout || !is_needed(track, descriptor.get_allocated_rate()))
+      continue;
+    Entry& entry = entries_[track];
+    entry.wire_rate = descriptor.get_allocated_rate();
+    entry.subscription_times.try_emplace(selection.parent, now);
   }
   size_t track_count = selections.size();
   for (auto& [track, entry] : entries_) {

@@ -377,7 +377,8 @@ std::map<SiteId, DataSubscriptions> DataTrackService::make_subscriptions(TimePoi
     return downlink_.can_admit(track, wire_rate) &&
            (get_demand(track) == DataDownlink::Demand::kLocal || std::ranges::any_of(neighbors, is_subscribed));
   };
-  subscription_history_.update_subscriptions(now, router_.get_selections(), is_needed, subscriptions);
+  subscription_history_.update_subscriptions(now, router_.get_selections(), ended_router_.get_selections(), is_needed,
+                                             subscriptions);
   return subscriptions;
 }
 

@@ -111,8 +111,10 @@ std::optional<DataMessage> DataBuffer::take_message(TimePoint now, Duration dead
     checked_position_ = {message.epoch, std::max(checked_position_.value().second, message.sequence)};
     const bool is_late = entry.completion_time > message.timing.earliest_time + deadline;
     lateness_.record_arrival(entry.completion_time, is_late);
-    if (is_late) loss_time_ = std::max(loss_time_, entry.completion_time);
-    if (now > message.timing.earliest_time + deadline) continue;
+    if (now > message.timing.earliest_time + deadline) {
+      loss_time_ = now;
+      continue;
+    }
     message.payload = entry.fragments.join_payloads();
     return std::move(message);
   }

@@ -36,7 +36,7 @@ class DataBuffer {
   }
   // Whether messages keep arriving after their deadline. A late call of take_message does not count.
   [[nodiscard]] bool is_late() const { return lateness_.is_late(); }
-  // When a message was last found to be missing, or to have arrived after its deadline.
+  // When a message was last found to be missing, or was dropped because of its deadline.
   [[nodiscard]] TimePoint get_loss_time() const { return loss_time_; }
 
  private:

@@ -65,7 +65,12 @@ void DataReliableBuffer::record_listing(TimePoint now, bool has_live_route) {
   request_time_ = now + kDataReorderTimeout;
 }
 
-void DataReliableBuffer::receive_end(TimePoint now, uint64_t last_sequence) {
+void DataReliableBuffer::receive_end(TimePoint now, uint64_t last_sequence, std::optional<Duration> min_age) {
+  const bool is_past_min_sequence = is_start_known_ && next_sequence_ > min_sequence_;
+  if (min_age && *min_age >= now - subscription_time_ && last_sequence >= min_sequence_ && !is_past_min_sequence) {
+    next_sequence_ = min_sequence_ = last_sequence + 1;
+    remove_passed_entries();
+  }
   record_arrival(now, last_sequence + 1, last_sequence);
   final_end_sequence_ = std::max(final_end_sequence_, last_sequence + 1);
   expiry_time_ = kNever;
@@ -151,10 +156,14 @@ std::optional<DataMessage> DataReliableBuffer::extract_next_message(TimePoint no
     return std::nullopt;
   }
   next_sequence_ = message.get_end_sequence();
+  remove_passed_entries();
+  return message;
+}
+
+void DataReliableBuffer::remove_passed_entries() {
   for (; !entries_.empty() && entries_.begin()->first < next_sequence_; entries_.erase(entries_.begin()))
     entry_byte_count_ -= entries_.begin()->second.fragments.get_byte_count();
   gaps_.erase(gaps_.begin(), gaps_.upper_bound(next_sequence_));
-  return message;
 }
 
 void DataReliableBuffer::release_messages(TimePoint now) {

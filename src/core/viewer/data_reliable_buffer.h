@@ -3,10 +3,11 @@
 // Invariant: from the subscription's first message on, every sequence number is released exactly once and in order,
 // as a message or within a gap. No deadline applies.
 //
-// The buffer first asks which message is the subscription's first. It then requests each message that a later message,
-// an idle report or the epoch's last sequence number shows to be missing, and repeats the request until the message or
-// a DataGap arrives. The catalog states that number. Without one, the buffer also requests the messages after the
-// newest while the epoch is silent or its route carries no live packets, as one that misses the deadline does.
+// The buffer first asks which message is the subscription's first, unless the catalog shows that all precede it. It
+// then requests each message that a later message, an idle report or the epoch's last sequence number shows to be
+// missing, and repeats the request until the message or a DataGap arrives. The catalog states that number. Without one,
+// the buffer also requests the messages after the newest while the epoch is silent or its route carries no live
+// packets, as one that misses the deadline does.
 //
 // The buffer expires after kDataLogDuration without a packet and without a listing. Nobody then has the missing
 // messages, and they are released as lost. If its start is still unknown, that includes every earlier message that the
@@ -33,7 +34,8 @@ class DataReliableBuffer {
   void receive_gap(TimePoint now, const DataGap& gap);
   // The catalog lists the epoch as running or as ended, until the next call of record_unlisting.
   void record_listing(TimePoint now, bool has_live_route);
-  void receive_end(TimePoint now, uint64_t last_sequence);
+  // `min_age` is as in EndedDataEpoch.
+  void receive_end(TimePoint now, uint64_t last_sequence, std::optional<Duration> min_age = {});
   void record_unlisting(TimePoint now);
   // If the buffer has expired without its start, it takes the earliest one that the track's rate permits.
   void assume_earliest_start(TimePoint now);
@@ -75,6 +77,8 @@ class DataReliableBuffer {
   // `next_sequence` is that of a message that the subscription covers.
   void record_arrival(TimePoint now, uint64_t next_sequence, uint64_t published_sequence);
   void receive_start(TimePoint now, const DataGap& gap);
+  // Removes what precedes next_sequence_.
+  void remove_passed_entries();
   void release_messages(TimePoint now);
   // The message or gap at next_sequence_, if it is known.
   std::optional<DataMessage> extract_next_message(TimePoint now);

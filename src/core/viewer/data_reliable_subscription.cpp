@@ -77,7 +77,7 @@ void DataReliableSubscription::record_route(TimePoint now, const DataRoute& rout
         .record_listing(now, route.state == DataTrackState::kAvailable || route.state == DataTrackState::kOffAir);
   }
   auto successor = find_buffer(route.descriptor.epoch);
-  for (const auto& [descriptor, last_sequence] : std::views::reverse(route.ended_epochs)) {
+  for (const auto& [descriptor, last_sequence, min_age] : std::views::reverse(route.ended_epochs)) {
     const auto buffer = find_buffer(descriptor.epoch);
     if (buffer != buffers_.end()) {
       successor = buffer;
@@ -86,7 +86,7 @@ void DataReliableSubscription::record_route(TimePoint now, const DataRoute& rout
       if (removed_end && last_sequence < *removed_end) continue;
       successor = buffers_.emplace(successor, descriptor, start_time_, removed_end.value_or(1));
     }
-    successor->receive_end(now, last_sequence);
+    successor->receive_end(now, last_sequence, min_age);
   }
   record_merged_epoch(now, route, missed_sequence);
   remove_old_buffers(now);
@@ -94,7 +94,7 @@ void DataReliableSubscription::record_route(TimePoint now, const DataRoute& rout
 
 uint64_t DataReliableSubscription::find_missed_sequence(const DataRoute& route) {
   if (!route.merged_epoch) return 0;
-  const auto& [descriptor, last_sequence] = route.merged_epoch->epoch;
+  const auto& [descriptor, last_sequence, min_age] = route.merged_epoch->epoch;
   const uint32_t newest_epoch = route.merged_epoch->newest_epoch;
   // The route that listed an epoch has also accounted for all earlier ones.
   if (is_epoch_known(newest_epoch) || (merged_epoch_ && merged_epoch_->newest_epoch == newest_epoch) ||
@@ -116,7 +116,11 @@ void DataReliableSubscription::record_merged_epoch(TimePoint now, const DataRout
   if (running_epoch_) listed_epochs_.push_back(*running_epoch_);
   merged_epoch_ = route.merged_epoch;
   if (!merged_epoch_) return;
-  const auto& [descriptor, last_sequence] = merged_epoch_->epoch;
+  // An outage may have hidden the end of a known epoch.
+  if (const auto newest = find_buffer(merged_epoch_->newest_epoch);
+      newest != buffers_.end() && running_epoch_ != newest->get_epoch())
+    newest->receive_end(now, merged_epoch_->newest_last_sequence, merged_epoch_->epoch.min_age);
+  const auto& [descriptor, last_sequence, min_age] = merged_epoch_->epoch;
   auto buffer = find_buffer(descriptor.epoch);
   const bool is_known = buffer != buffers_.end();
   if (missed_sequence > 0 && !(is_known && (buffer->expects_messages() || buffer->get_pending_count() > 0))) {
@@ -125,7 +129,7 @@ void DataReliableSubscription::record_merged_epoch(TimePoint now, const DataRout
     buffer = buffers_.emplace(successor, descriptor, start_time_, missed_sequence);
   }
   if (buffer != buffers_.end())
-    buffer->receive_end(now, missed_sequence > 0 ? last_sequence : buffer->get_last_sequence());
+    buffer->receive_end(now, missed_sequence > 0 ? last_sequence : buffer->get_last_sequence(), min_age);
 }
 
 size_t DataReliableSubscription::find_current_index() const {

@@ -25,7 +25,7 @@ class DataReliableSubscription {
   // Of those older buffers. Past either limit, the messages of the oldest are lost.
   static constexpr size_t kMaxBacklogEpochCount = 1024;
   static constexpr size_t kMaxBacklogByteCount = 4 * DataReliableBuffer::kMaxByteCount;
-  // Enough for 25 publishers a second during the 10 minutes for which a site lists an epoch.
+  // Enough for 25 publishers a second during the 10 minutes for which a site lists every epoch.
   static constexpr size_t kMaxRemovedEpochCount = 16384;
 
   explicit DataReliableSubscription(TimePoint start_time) : start_time_(start_time) {}

@@ -139,7 +139,13 @@ void DataSubscriber::receive_packet(TimePoint now, PeerId gateway, DataPacket pa
                                         .capture_time = packet.capture_time,
                                         .clock_error = packet.clock_error}};
   const FrameEnvelope stamps{.site_stamp = packet.site_stamp, .reference_stamp = packet.reference_stamp};
-  const CaptureTiming timing = make_capture_timing(now, site_, info, stamps, references_);
+  CaptureTiming timing = make_capture_timing(now, site_, info, stamps, references_);
+  // The proof for another site's message extrapolates the gateway's present skew, and allows for one deadline of that.
+  if (const Duration lateness = now - timing.capture_time - deadline_; !timing.is_local && lateness > 0us) {
+    const Duration drift = from_seconds(to_seconds(lateness) * PeerClockBound::kMaxSkewError);
+    timing.earliest_time -= drift;
+    timing.latest_time += drift;
+  }
   track->second.receive_packet(now, std::move(packet), timing);
 }
 

@@ -18,6 +18,7 @@ std::vector<DataRepair> DataHistory::answer_request(TimePoint now, DataRepairReq
   }
   uint64_t gap_end_sequence = 0;
   for (const MissingDataMessage& message : request.messages) {
+    if (message.received_fragment_mask == UINT16_MAX) continue;
     if (message.sequence < gap_end_sequence || message.sequence > summary_.get_last_sequence()) continue;
     const uint64_t end_sequence = log_.find_sequence_after(message.sequence);
     DataGap& gap = answers.emplace_back(make_gap_repair(request, message.sequence, end_sequence, DataGapReason::kLost))

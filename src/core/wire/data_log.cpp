@@ -12,6 +12,10 @@ namespace {
 // The most by which the skews that the hops of a route have estimated are wrong, in total. Each hop translates a
 // capture time with its present estimate, so the error of a resent packet grows with its age.
 constexpr double kMaxRouteSkewError = PeerClockBound::kMaxSkewError * (kMaxDataHopCount + 2);
+// Between sites, a translated capture time can be early because of asymmetric routes. clock_error omits that.
+constexpr Duration kMaxRouteAsymmetry = 1s;
+// A backlog that has waited for this long is renewed in the logs toward the publisher too.
+constexpr Duration kRenewalAge = kDataLogDuration / 8;
 
 }  // namespace
 
@@ -48,9 +52,16 @@ std::vector<DataRepair> DataLog::answer_request(TimePoint now, DataRepairRequest
   };
   uint64_t gap_end_sequence = 0;
   for (MissingDataMessage& message : std::exchange(request.messages, {})) {
+    bool needs_renewal = false;
     // If the log lacks the message, the subscriber needs the later ones once it has that one or a gap.
-    if (const auto entry = packets_.lower_bound({message.sequence, 0}); entry != packets_.end())
+    if (const auto entry = packets_.lower_bound({message.sequence, 0}); entry != packets_.end()) {
+      needs_renewal = entry->second.expiry_time + kRenewalAge < now + kDataLogDuration;
       entry->second.expiry_time = now + kDataLogDuration;
+    }
+    if (message.received_fragment_mask == UINT16_MAX) {
+      request.messages.push_back(message);
+      continue;
+    }
     if (message.sequence < gap_end_sequence || answers.size() >= kMaxAnswerCount) continue;
     gap_end_sequence = message.sequence;
     while (is_withheld(gap_end_sequence)) ++gap_end_sequence;
@@ -58,6 +69,9 @@ std::vector<DataRepair> DataLog::answer_request(TimePoint now, DataRepairRequest
       answers.push_back(make_gap_repair(request, message.sequence, gap_end_sequence, DataGapReason::kWithheld));
     } else if (!append_fragments(request, message, answers)) {
       request.messages.push_back(message);
+    } else if (needs_renewal && request.messages.empty()) {
+      // This log may lack later messages, which the others must keep until they are requested.
+      request.messages.push_back({.sequence = message.sequence, .received_fragment_mask = UINT16_MAX});
     }
   }
   for (DataRepair& answer : answers) {
@@ -94,8 +108,12 @@ uint64_t DataLog::find_sequence_after(uint64_t sequence) const {
 }
 
 uint64_t DataLog::find_first_sequence_since(TimePoint capture_time) const {
-  const auto entry = std::ranges::find_if(
-      packets_, [&](const auto& other) { return other.second.packet.capture_time >= capture_time; });
+  const auto entry = std::ranges::find_if(packets_, [&](const auto& other) {
+    const auto& [packet, expiry_time] = other.second;
+    const TimePoint stated_time = packet.capture_time + packet.clock_error;
+    // No packet is added or requested before its capture.
+    return std::clamp(expiry_time - kDataLogDuration, stated_time, stated_time + kMaxRouteAsymmetry) >= capture_time;
+  });
   return entry != packets_.end() ? entry->second.packet.sequence : kMaxDataSequence;
 }
 

@@ -29,6 +29,7 @@ class DataLog {
 
   // These two return kMaxDataSequence if the log has no such message.
   [[nodiscard]] uint64_t find_sequence_after(uint64_t sequence) const;
+  // The first message whose clock_error permits a capture at or after capture_time.
   [[nodiscard]] uint64_t find_first_sequence_since(TimePoint capture_time) const;
   // Of the memory that the packets take.
   [[nodiscard]] size_t get_byte_count() const { return byte_count_; }

@@ -24,7 +24,8 @@ bool is_valid_route(const DataRoute& route) {
   return !route.descriptor.find_error() && is_valid_clock_error(route.delay) && route.path.size() <= kMaxDataHopCount &&
          is_valid_clock_error(route.backup_delay) && route.backup_path.size() <= kMaxDataHopCount &&
          route.ended_epochs.size() <= kMaxEndedEpochCount && std::ranges::all_of(route.ended_epochs, is_valid_epoch) &&
-         (!route.merged_epoch || is_valid_epoch(route.merged_epoch->epoch));
+         (!route.merged_epoch ||
+          (is_valid_epoch(route.merged_epoch->epoch) && route.merged_epoch->newest_last_sequence < kMaxDataSequence));
 }
 
 }  // namespace

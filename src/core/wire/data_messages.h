@@ -215,18 +215,21 @@ enum class DataTrackState : uint8_t {
 struct EndedDataEpoch {
   DataTrackDescriptor descriptor;
   uint64_t last_sequence = 0;
+  // In a catalog: the messages up to last_sequence were at least this old when their site made the entry.
+  TrailingOptional<Duration> min_age;
 
   [[nodiscard]] bool is_valid() const { return !descriptor.find_error() && last_sequence < kMaxDataSequence; }
-  static auto tie_fields(auto& self) { return std::tie(self.descriptor, self.last_sequence); }
+  static auto tie_fields(auto& self) { return std::tie(self.descriptor, self.last_sequence, self.min_age); }
 };
 
-// The ended epochs of a track that a catalog has no room for, as one epoch that numbers their messages consecutively.
-// Its id is no publisher's, so a request for one of those messages yields a gap.
+// The ended epochs of a track that a catalog no longer lists singly, as one epoch that numbers their messages
+// consecutively. Its id is no publisher's, so a request for one of those messages yields a gap.
 struct MergedDataEpoch {
   EndedDataEpoch epoch;
-  uint32_t newest_epoch = 0;  // Of those that it stands for.
+  uint32_t newest_epoch = 0;          // Of those that it stands for.
+  uint64_t newest_last_sequence = 0;  // In the numbering of newest_epoch.
 
-  static auto tie_fields(auto& self) { return std::tie(self.epoch, self.newest_epoch); }
+  static auto tie_fields(auto& self) { return std::tie(self.epoch, self.newest_epoch, self.newest_last_sequence); }
 };
 
 // How the sender gets a track, and whether the receiver can get it from the sender.

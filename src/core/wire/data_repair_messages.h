@@ -83,8 +83,11 @@ struct DataEpochEntry {
   EndedDataEpoch epoch;
   uint64_t last_private_sequence = 0;
   std::optional<TimePoint> end_time;
+  TrailingOptional<bool> is_end_unknown;  // As in DataEpochRecord; empty if false.
 
-  static auto tie_fields(auto& self) { return std::tie(self.epoch, self.last_private_sequence, self.end_time); }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.epoch, self.last_private_sequence, self.end_time, self.is_end_unknown);
+  }
 };
 
 // What a gateway's siblings need to serve the site's tracks after its crash.

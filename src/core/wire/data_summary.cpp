@@ -7,11 +7,12 @@
 namespace viewcast {
 
 void DataSummary::add_packet(const DataPacket& packet) {
+  const TimePoint max_capture_time = packet.capture_time + packet.clock_error;
   if (const std::optional<IdleReportPayload> report = parse_idle_report(packet)) {
-    add_hole(report->last_sequence, packet.last_private_sequence, packet.capture_time);
+    add_hole(report->last_sequence, packet.last_private_sequence, max_capture_time);
   } else if (packet.sequence > 0) {
-    add_hole(packet.sequence - 1, packet.last_private_sequence, packet.capture_time);
-    append_messages(packet.sequence, packet.capture_time, packet.is_private, /*is_hole=*/false);
+    add_hole(packet.sequence - 1, packet.last_private_sequence, max_capture_time);
+    append_messages(packet.sequence, max_capture_time, packet.is_private, /*is_hole=*/false);
   }
 }
 

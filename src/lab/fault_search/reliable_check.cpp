@@ -24,6 +24,10 @@ class ReliableChecker {
         std::ranges::find(track_.publishers, range.format, [](const auto* record) { return record->source.format; }) -
         track_.publishers.begin());
     const PublisherRecord& publisher = *track_.publishers.at(index);
+    // After a crash of all its gateways, a site reports the unknown end of an exited publisher as a placeholder epoch.
+    if (!track_.keeps_ended_epochs && publisher.source.end_time != Duration::max() && range.is_gap &&
+        range.first_sequence == 1 && range.end_sequence == 2)
+      return std::nullopt;
     auto& [first_sequence, end_sequence] = polled_ranges_[index];
     const auto fail = [&](std::string_view kind) { return make_verdict(kind, publisher, range.first_sequence); };
     if ((end_sequence != 0 && range.first_sequence != end_sequence) ||

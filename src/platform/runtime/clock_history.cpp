@@ -7,7 +7,11 @@ namespace {
 
 // Together they span at least two seconds.
 constexpr Duration kMinSampleSpacing = 4ms;
-constexpr size_t kMaxSampleCount = 512;
+constexpr size_t kMaxRecentSampleCount = 512;
+// An older sample is kept only if the offset changes by more than this without it.
+constexpr Duration kMaxOldOffsetStep = 50us;
+// Over an hour at a skew of 100 ppm.
+constexpr size_t kMaxOldSampleCount = 8192;
 
 // The offset where `get_position`, one of a sample's two times, equals `position`.
 Duration interpolate_offset(const std::deque<ClockSample>& samples, Duration position, auto get_position,
@@ -36,7 +40,16 @@ void ClockHistory::add_sample(ClockSample sample) {
     if (samples_.size() > 1 && last.time - samples_[samples_.size() - 2].time < kMinSampleSpacing) samples_.pop_back();
   }
   samples_.push_back(sample);
-  if (samples_.size() > kMaxSampleCount) samples_.pop_front();
+  if (samples_.size() <= old_sample_count_ + kMaxRecentSampleCount) return;
+  const auto oldest_recent = samples_.begin() + static_cast<ptrdiff_t>(old_sample_count_);
+  if (old_sample_count_ > 0 && std::chrono::abs(std::next(oldest_recent)->get_offset() -
+                                                std::prev(oldest_recent)->get_offset()) <= kMaxOldOffsetStep) {
+    samples_.erase(oldest_recent);
+  } else if (old_sample_count_ == kMaxOldSampleCount) {
+    samples_.pop_front();
+  } else {
+    ++old_sample_count_;
+  }
 }
 
 Duration ClockHistory::to_slewed_time(TimePoint time) const {

@@ -1,7 +1,8 @@
-// The recent offsets of a slewed clock from the process clock, as a piecewise linear function.
+// The past offsets of a slewed clock from the process clock, as a piecewise linear function.
 //
 // A frame is published about 70 ms after its capture. During chrony's fastest slew, converting its time with the
-// present offset would move it by 6 ms.
+// present offset would move it by 6 ms. A reliable message may be polled minutes after its capture, so old samples are
+// thinned out, and not dropped.
 #pragma once
 
 #include <deque>
@@ -23,6 +24,7 @@ class ClockHistory {
 
  private:
   std::deque<ClockSample> samples_;
+  size_t old_sample_count_ = 0;  // Of the first samples_, which are thinned out.
 };
 
 }  // namespace viewcast

@@ -28,6 +28,8 @@ void add_command(CLI::App& application) {
   command->add_option("--space-directory", options->space_directory,
                       "The authority, created if absent; default: space, beside the file");
   command->add_option("--output-directory", options->output_directory, "Default: bundles, beside the file");
+  command->add_flag("--restore-access", options->restores_access,
+                    "Permit again what an earlier space file permitted, and a later one withdrew");
   command->callback([options] { run_command(*options); });
 }
 

@@ -6,8 +6,8 @@
 // A track that no gateway lists has no sequence numbers. So a site must be reachable for as long as a pattern may match
 // such a track of it.
 //
-// A gateway lists a page's track as closed before it unlists it. Once the subscription is complete up to that time, the
-// track has ended without a gap, and counts as one that no gateway lists.
+// A gateway lists the track of a page or an exited publisher as closed before it unlists it. Once the subscription is
+// complete up to that time, the track has ended without a gap, and counts as one that no gateway lists.
 #pragma once
 
 #include <map>

@@ -22,7 +22,8 @@ class AccessTimes {
 
   // Returns the comments for `settings`, the TOML text that is about to replace the bundle's file `path`.
   std::string add_settings(const std::string& settings, const std::filesystem::path& path);
-  // Throws instead, and names each setting, if the space file changes some and is older than their values.
+  // Names each setting that the space file changes, if it is older than that setting's value.
+  void reject_outdated_settings() const;
   void store_file() const;
 
  private:

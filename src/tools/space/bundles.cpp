@@ -8,6 +8,7 @@
 #include "platform/security/content_hash.h"
 #include "platform/security/private_file.h"
 #include "platform/tickets/ticket_gate.h"
+#include "tools/space/access_grants.h"
 #include "tools/space/access_times.h"
 #include "tools/space/bundle_directory.h"
 #include "tools/space/machine_records.h"
@@ -148,7 +149,10 @@ class BundleBuilder {
       for (const Identity& viewer : site.viewers) add_client(viewer, site.addresses, has_revoked_edge_);
     }
     if (!credential_errors_.empty()) throw InputError(fmt::format("{}", fmt::join(credential_errors_, "\n")));
+    access_times_.reject_outdated_settings();
+    if (!options_.restores_access) access_grants_.reject_restored_grants(options_.space_file);
     access_times_.store_file();
+    access_grants_.store_file();
     return std::move(files_);
   }
 
@@ -172,6 +176,7 @@ class BundleBuilder {
       file.http->token_file = add_file("token", read_or_create_token(identity));
     }
     add_file("revocations.crl", revocation_list_);
+    access_grants_.add_gateway(identity.site_name, file);
     add_settings(bundle / "gateway.toml", format_gateway_file(file));
   }
 
@@ -197,6 +202,7 @@ class BundleBuilder {
     }
     if (fs::path& path = file.audience.revoked_tickets_file; !path.empty())
       path = add_file("revoked-tickets.txt", read_file(path, kMaxRevokedTicketsFileSize));
+    access_grants_.add_edge(site.name, file);
     add_settings(bundle / "edge.toml", format_edge_file(file));
   }
 
@@ -242,6 +248,7 @@ class BundleBuilder {
 
   const BundleOptions& options_;
   AccessTimes access_times_{options_.space_file, options_.space_directory};
+  AccessGrants access_grants_{options_.space_directory};
   const SpaceFile& space_;
   const SpaceDirectory& directory_;
   std::map<Identity, CredentialSerial> serials_;

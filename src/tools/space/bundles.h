@@ -17,6 +17,7 @@ struct BundleOptions {
   std::filesystem::path space_file;
   std::filesystem::path space_directory;
   std::filesystem::path output_directory;
+  bool restores_access = false;  // See access_grants.h.
 };
 
 struct BundleReport {

@@ -4,6 +4,7 @@
 //   ledger.json                       every credential issued
 //   limits.json                       the entries of the ledger that have --sites or --expires, with those
 //   history.txt                       the confirmed tokens and the credentials' machines; see space_history.h
+//   access-grants.txt                 what the sites' settings have permitted; see access_grants.h
 //   revocations.crl                   the signed revocation list, derived from the ledger
 //   credentials/SITE/ROLE-NAME.pem    the credentials, to be copied to their machines
 //

@@ -3,7 +3,6 @@
 
 #include "core/data_tracks/data_track_service.h"
 #include "core/gateway/gateway_network.h"
-#include "core/privacy/air_switch.h"
 #include "core/wire/data_repair_messages.h"
 
 namespace viewcast::gateway_test {
@@ -97,29 +96,16 @@ TEST_F(DataEpochTableTest, ARestoredEpochSucceedsAnUnknownOneOnlyAfterTheLogDura
   EXPECT_TRUE(table.has_successor(now + 1s, track, 2));
 }
 
-TEST(DataEpochRecordTest, TheRetentionOfAStoredEpochStartsAtTheLastTimeOffTheAir) {
-  GatewayNetwork network;
+TEST_F(DataEpochTableTest, AStoredEpochOfAnyAgeIsListed) {
+  const TimePoint now(100s);
+  const std::array records = {make_record(now - 1000h)};
   const GatewayConfig config = make_config(0);
-  GatewayNode& node = network.start_gateway(0, config);
-  const TimePoint start_time = node.get_time();
-  std::vector records = {make_record(start_time)};
-  const DataTrackId track = records[0].epoch.descriptor.get_id();
-  node.gateway.get_data_tracks().restore_epochs(start_time, records);
-  ScriptedPeer& viewer = network.connect_peer(node, {Role::kViewer, "site0", 0, "wall"});
-  network.run_for(4s);
-  node.gateway.get_air_switch().apply_command(node.get_time(), /*is_off_air=*/true, {});
-  DataEpochStore& store = node.gateway.get_data_tracks().get_epoch_store();
-  for (int index = 0; index < 30; ++index) {
-    network.run_for(1s);
-    records = store.start_write(node.get_time()).value_or(records);
-    store.finish_write();
-  }
-  GatewayContext context{.config = config, .site = track.site, .transport = viewer.transport};
-  for (const auto& [delay, expected_count] : {std::pair(20s, 1), {60s, 0}}) {
-    DataEpochTable table(context);
-    table.restore_records(start_time + DataEpochTable::kRetentionTime + delay, records);
-    EXPECT_EQ(table.list_records().size(), expected_count);
-  }
+  GatewayContext context{.config = config, .site = make_site_id("site0"), .transport = viewer_->transport};
+  DataEpochTable table(context);
+  table.restore_records(now, records);
+  const EndedDataEpoch epoch = table.update_epochs(now, {}).ended_routes.at(0).ended_epochs.at(0);
+  EXPECT_EQ(epoch.last_sequence, 5);
+  EXPECT_EQ(epoch.min_age.value(), 1h);
 }
 
 }  // namespace

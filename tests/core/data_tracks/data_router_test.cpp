@@ -42,6 +42,17 @@ TEST_F(DataRouterTest, BackupRouteSharesNoRelayWithTheFastest) {
   EXPECT_EQ(select_routes().at(track_).backup_parent, make_site_id("d"));
 }
 
+TEST_F(DataRouterTest, OmitsTheTrackThatEndedFirstPastTheLimit) {
+  for (size_t index = 0; index < kMaxDataTrackCount; ++index) {
+    const DataTrackDescriptor descriptor{"a", "cues" + std::to_string(index), "", 1, 1};
+    DataRoute& route =
+        routes_["a"][descriptor.get_id()] = {.descriptor = descriptor, .ended_epochs = {{descriptor, 1}}};
+    route.ended_epochs[0].min_age = index == 7 ? 300s : 10s;
+  }
+  EXPECT_EQ(select_routes().size(), kMaxDataTrackCount);
+  EXPECT_FALSE(select_routes().contains(make_data_track_id("a", "cues7")));
+}
+
 TEST_F(DataRouterTest, ChangesItsParentOnlyForMoreThanNoise) {
   select_routes();
   delays_["d"] = 9ms;

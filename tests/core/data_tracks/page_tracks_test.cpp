@@ -109,7 +109,7 @@ TEST_F(PageTracksTest, AConfirmedCommandSurvivesTheGatewaysCrash) {
   const std::vector<DataRoute> routes =
       subscriber_->find_message<DataCatalog>(Topic::kDataCatalog).value().ended_routes;
   ASSERT_EQ(routes.size(), 1);
-  const auto& [descriptor, last_sequence] = routes[0].ended_epochs.at(0);
+  const auto& [descriptor, last_sequence, min_age] = routes[0].ended_epochs.at(0);
   EXPECT_EQ(descriptor.name, "page-take");
   EXPECT_EQ(last_sequence, 1);
   subscriber_->data_packets.clear();

@@ -89,6 +89,15 @@ TEST(DataReliableBufferTest, AnEndedEpochWithAnUnansweredStartYieldsItsGapBefore
   EXPECT_EQ(subscription.take_message(now).epoch, 2);
 }
 
+TEST(DataReliableBufferTest, AnEpochThatIsOlderThanTheSubscriptionNeedsNoRequest) {
+  for (const Duration min_age : {1s, 10s}) {
+    DataReliableBuffer buffer({.messages_per_second = 10}, TimePoint(0s));
+    buffer.receive_end(TimePoint(5s), 9, min_age);
+    EXPECT_EQ(buffer.poll_requests(TimePoint(6s), 300ms).empty(), min_age == 10s);
+    EXPECT_EQ(buffer.get_pending_count(), 0);
+  }
+}
+
 // Each epoch has one message, and precedes the next.
 void receive_epochs(DataReliableSubscription& subscription, uint32_t first_epoch, size_t epoch_count) {
   for (uint32_t epoch = first_epoch; epoch < first_epoch + epoch_count; ++epoch) {

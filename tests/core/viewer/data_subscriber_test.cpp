@@ -185,11 +185,12 @@ TEST_F(DataSubscriberTest, ATrackIsUnreachableOnlyWhileItsMessagesKeepArrivingLa
     poll_messages();
     return get_state();
   };
-  for (const int sequence : {1, 2, 3}) EXPECT_EQ(poll_state(sequence, 10ms, 500ms), DataTrackState::kAvailable);
+  for (const int sequence : {1, 2, 3}) EXPECT_EQ(poll_state(sequence, 10ms, 500ms), DataTrackState::kLossy);
   EXPECT_EQ(poll_state(4, 310ms), DataTrackState::kLossy);
   EXPECT_EQ(poll_state(5, 310ms), DataTrackState::kUnreachable);
-  EXPECT_EQ(poll_state(6, 290ms), DataTrackState::kLossy);
-  EXPECT_EQ(poll_state(7, 290ms, 20ms), DataTrackState::kAvailable);
+  for (const int sequence : {6, 7}) EXPECT_EQ(poll_state(sequence, 290ms), DataTrackState::kLossy);
+  EXPECT_EQ(poll_state(8, 290ms), DataTrackState::kAvailable);
+  EXPECT_EQ(poll_state(9, 290ms, 20ms), DataTrackState::kLossy);
 }
 
 // A publisher does not send a message that is already late, and reports only its sequence number.

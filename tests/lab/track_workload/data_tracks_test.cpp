@@ -253,6 +253,16 @@ TEST_F(DataTracksTest, OtherSitesGetTheFirstMessagesOfAResumedPublisher) {
   }
 }
 
+TEST_F(DataTracksTest, ATakeoverKeepsTheSubscriptionToAStalledTrack) {
+  for (const size_t site_index : {1, 2}) {
+    SCOPED_TRACE(testing::Message() << "crash at site " << site_index);
+    make_sites(3);
+    scenario_.links.erase(scenario_.links.begin() + 1);
+    add_event(6, {}, scenario::GatewayFault{.site_index = site_index, .gateway_index = 0});
+    expect_lossless_run(12, 2, 2s, {.pause_start_time = 3s, .pause_end_time = 9s});
+  }
+}
+
 TEST_F(DataTracksTest, TwoActiveGatewaysDeliverEachMessageOnce) {
   make_sites(2);
   for (const size_t site_index : {0, 1}) add_event(2, 2, scenario::PartitionGateways{site_index});

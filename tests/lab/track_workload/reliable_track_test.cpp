@@ -32,6 +32,14 @@ class ReliableTrackTest : public SystemTest {
     return subscriber_->deliveries.at(workload_->get_track_id(*publisher_));
   }
 
+  [[nodiscard]] std::vector<uint64_t> list_gap_sizes() const {
+    std::vector<uint64_t> sizes;
+    for (const PolledRange& range : subscriber_->ranges.at(workload_->get_track_id(*publisher_))) {
+      if (range.is_gap) sizes.push_back(range.end_sequence - range.first_sequence);
+    }
+    return sizes;
+  }
+
   // Returns the highest latency.
   Duration expect_every_message(Duration end_time) {
     const TrackScore score = workload_->score_track(*publisher_, *subscriber_, 0s, end_time);
@@ -335,11 +343,7 @@ TEST_F(ReliableTrackTest, EachOutageYieldsOneGapForThePublishersThatHaveLeftTheC
   }
   finish_scenario();
 
-  std::vector<uint64_t> gap_sizes;
-  for (const PolledRange& range : subscriber_->ranges.at(workload_->get_track_id(*publisher_))) {
-    if (range.is_gap) gap_sizes.push_back(range.end_sequence - range.first_sequence);
-  }
-  EXPECT_THAT(gap_sizes, testing::ElementsAre(8, 8));
+  EXPECT_THAT(list_gap_sizes(), testing::ElementsAre(8, 8));
   EXPECT_EQ(get_deliveries().size(), publisher_->capture_times.size() + publishers.size() - 1 - 16);
 }
 
@@ -360,27 +364,77 @@ TEST_F(ReliableTrackTest, ARestartedSiteReportsTheMessagesOfAnExitedPublisherInA
   EXPECT_TRUE(later_subscriber.ranges.empty());
 }
 
-// A known issue: expect a gap once it is fixed.
-TEST_F(ReliableTrackTest, ExpectedFailureAnOutageThatOutlastsTheListingHidesAnExitedPublisher) {
+// The site restarts after the first publisher has joined the merged epoch.
+TEST_F(ReliableTrackTest, AnOutageOfAnyDurationYieldsGapsForThePublishersThatExitedInIt) {
   for (scenario::Site& site : scenario_.sites) site.gateway_count = 1;
-  isolate_source(2, 610);
-  start_workload(640, {.start_time = 5s, .end_time = 6s, .leaves_gateways = true});
+  isolate_source(2, 640);
+  add_event(630, 1, scenario::GatewayFault{.site_index = 0});
+  start_workload(720, {.start_time = 5s, .end_time = 6s, .leaves_gateways = true});
+  const PublisherRecord& second =
+      workload_->add_publisher({.start_time = 8s, .end_time = 10s, .leaves_gateways = true});
+  simulation_->run_until(660s);
+  const SubscriberRecord& later_subscriber = workload_->add_reliable_subscriber(2);
   finish_scenario();
 
-  EXPECT_GT(publisher_->acknowledged_count, 0);
-  EXPECT_TRUE(subscriber_->ranges.empty());
+  EXPECT_THAT(list_gap_sizes(), testing::ElementsAre(publisher_->capture_times.size(), second.capture_times.size()));
+  EXPECT_TRUE(later_subscriber.ranges.empty());
 }
 
-// A known issue: expect every acknowledged message once it is fixed.
-TEST_F(ReliableTrackTest, ExpectedFailureAPowerCutHidesTheMessagesSinceTheLastWrite) {
+// The subscriber knows the first publisher as running, and finds it only in the merged epoch after the outage.
+TEST_F(ReliableTrackTest, AnOutageOfAnyDurationYieldsAGapForTheEndOfAKnownPublisher) {
+  for (scenario::Site& site : scenario_.sites) site.gateway_count = 1;
+  isolate_source(2, 620);
+  start_workload(650, {.end_time = 6s, .leaves_gateways = true});
+  const PublisherRecord& second =
+      workload_->add_publisher({.start_time = 8s, .end_time = 10s, .leaves_gateways = true});
+  finish_scenario();
+
+  EXPECT_THAT(list_gap_sizes(), testing::ElementsAre(publisher_->capture_times.size() - get_deliveries().size(),
+                                                     second.capture_times.size()));
+}
+
+TEST_F(ReliableTrackTest, APowerCutYieldsAGapForTheMessagesSinceTheLastWrite) {
   scenario_.sites[0].gateway_count = 1;
-  isolate_source(2, 10);
   add_event(5.8, 1, scenario::GatewayFault{.site_index = 0});
+  isolate_source(5.6, 5);
   start_workload(80, {.start_time = 5s, .end_time = 5800ms});
   finish_scenario();
 
-  EXPECT_LE(subscriber_->ranges.at(workload_->get_track_id(*publisher_)).back().end_sequence,
-            publisher_->acknowledged_count);
+  ASSERT_LT(get_deliveries().size(), publisher_->acknowledged_count);
+  ASSERT_THAT(list_gap_sizes(), testing::ElementsAre(1));
+  EXPECT_TRUE(subscriber_->ranges.at(workload_->get_track_id(*publisher_)).back().is_gap);
+}
+
+TEST_F(ReliableTrackTest, TheGapOfAPowerCutPrecedesTheNextPublisher) {
+  for (const int index : {0, 1}) add_event(5.8, 1, scenario::GatewayFault{.site_index = 0, .gateway_index = index});
+  start_workload(20, {.start_time = 5s, .end_time = 5800ms});
+  const PublisherRecord& successor = workload_->add_publisher({.start_time = 12s, .end_time = 14s});
+  finish_scenario();
+
+  ASSERT_THAT(list_gap_sizes(), testing::ElementsAre(1));
+  const std::vector<PolledRange>& ranges = subscriber_->ranges.at(workload_->get_track_id(*publisher_));
+  EXPECT_TRUE(ranges.at(ranges.size() - successor.capture_times.size() - 1).is_gap);
+}
+
+TEST_F(ReliableTrackTest, APowerCutYieldsNoGapAfterTheTrackHasFallenSilent) {
+  scenario_.sites[0].gateway_count = 1;
+  add_event(9, 1, scenario::GatewayFault{.site_index = 0});
+  start_workload(20, {.messages_per_second = 3, .start_time = 1s, .end_time = 5s});
+  const PublisherRecord& successor = workload_->add_publisher({.start_time = 13s, .end_time = 14s});
+  finish_scenario();
+
+  EXPECT_TRUE(subscriber_->gaps.empty());
+  EXPECT_EQ(get_deliveries().size(), publisher_->capture_times.size() + successor.capture_times.size());
+}
+
+TEST_F(ReliableTrackTest, ASiblingSuppliesTheEndThatARestartedGatewayLacks) {
+  add_event(5.8, 1, scenario::GatewayFault{.site_index = 0, .gateway_index = 0});
+  add_event(11, 30, scenario::GatewayFault{.site_index = 0, .gateway_index = 1});
+  start_workload(20, {.start_time = 5s, .end_time = 5800ms});
+  workload_->add_publisher({.start_time = 13s, .end_time = 14s});
+  finish_scenario();
+
+  EXPECT_TRUE(subscriber_->gaps.empty());
 }
 
 // The restarted gateway lacks more messages than the subscriber requests at a time, and has all later ones.

@@ -62,6 +62,17 @@ TEST(ClockHistoryTest, ConvertsPastTimesThroughChronysFastestSlew) {
   }
 }
 
+TEST(ClockHistoryTest, ConvertsTheTimesOfALongOutage) {
+  const auto get_slewed_time = [](Duration time) {
+    return 7s + time + (time / 10'000) - std::clamp<Duration>((time - 20s) / 12, 0s, 100ms);
+  };
+  ClockHistory history;
+  for (Duration now = 0s; now < 10min; now += 5ms)
+    history.add_sample({.time = TimePoint(now), .value = get_slewed_time(now)});
+  for (Duration time = 0s; time < 10min; time += 70ms)
+    ASSERT_LT(std::chrono::abs(history.to_slewed_time(TimePoint(time)) - get_slewed_time(time)), 60us) << time.count();
+}
+
 TEST(ClockHistoryTest, CaptureBeforeASuspensionKeepsItsAge) {
   ClockHistory history;
   history.add_sample({.time = TimePoint(1s), .value = 1s});

@@ -2,7 +2,7 @@
 an unrelated key, and writes and installs the bundles.
 
 Expected: the installer refuses the wider networks. Once she has narrowed them again, it installs the bundle and keeps
-the newer token. A later edit still widens them. The control restores no image.
+the newer token. A later edit with --restore-access still widens them. The control restores no image.
 """
 
 import os
@@ -17,11 +17,11 @@ from harness.installed_gateway import SITE_KEYS, install_bundle, prepare_machine
 WIDE, NARROW = "10.0.0.0/8", "10.1.0.0/16"
 
 
-def edit_and_install(old_text, new_text):
+def edit_and_install(old_text, new_text, *options):
     """Returns the installer's exit code, and the installed network."""
     path = Path("space.toml")
     path.write_text(path.read_text().replace(old_text, new_text))
-    run_viewcast("bundle", path)
+    run_viewcast("bundle", path, *options)
     exit_code = install_bundle("nyc", check=False).returncode
     return exit_code, *tomllib.loads(Path("etc/gateway.toml").read_text())["site"]["local_networks"]
 
@@ -39,7 +39,8 @@ def check_access():
         shutil.rmtree("bundles")
         run_command("tar", "-x", "-f", "image.tar")
     results.append(edit_and_install("uplink_mbps = 200", "uplink_mbps = 300"))
-    results += [edit_and_install(WIDE, NARROW), edit_and_install(NARROW, WIDE), Path("etc/token").read_text() == token]
+    results += [edit_and_install(WIDE, NARROW), edit_and_install(NARROW, WIDE, "--restore-access")]
+    results.append(Path("etc/token").read_text() == token)
     expected = [(0, NARROW), (0 if IS_CONTROL else 2, NARROW), (0, NARROW), (0, WIDE), True]
     return results == expected, expected, results
 

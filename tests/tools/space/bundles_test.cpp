@@ -42,6 +42,21 @@ class BundlesTest : public testing::Test {
   fs::path bundles_ = root_ / "bundles";
 };
 
+TEST_F(BundlesTest, OnlyTheOperatorsConfirmationRestoresWithdrawnAccess) {
+  const auto bundle_network = [this](const std::string& network) {
+    run_bundle("dscp = 34", "local_networks = [\"" + network + "\"]");
+  };
+  bundle_network("10.0.0.0/8");
+  bundle_network("10.1.0.0/16");
+  EXPECT_THAT([&] { bundle_network("10.0.0.0/8"); },
+              ThrowsMessage<InputError>(HasSubstr("nyc: local_networks = \"10.0.0.0/8\";")));
+  EXPECT_THAT(read_text(bundles_ / "gateways/nyc-gateway-0/gateway.toml"), HasSubstr("10.1.0.0/16"));
+  write_bundles({root_ / "space.toml", root_ / "space", bundles_, /*restores_access=*/true});
+  EXPECT_THAT(read_text(bundles_ / "gateways/nyc-gateway-0/gateway.toml"), HasSubstr("10.0.0.0/8"));
+  EXPECT_NO_THROW(bundle_network("10.0.0.0/8"));
+  EXPECT_NO_THROW(bundle_network("10.1.0.0/16"));
+}
+
 constexpr const char* kAudienceTables = R"(
 [audience]
 origins = ["nyc"]
@@ -80,6 +95,17 @@ class EdgeBundlesTest : public BundlesTest {
     return run_bundle("[[sites]]", tables.replace(tables.find(original), original.size(), replacement));
   }
 };
+
+TEST_F(EdgeBundlesTest, AShowBecomesPublicAgainOnlyWithAConfirmation) {
+  const auto bundle_public_show = [this] {
+    bundle_audience("show = \"gala\"\nticket_keys = [\"shop.pub\"]\nrevoked_tickets = \"revoked.txt\"",
+                    "public = true");
+  };
+  bundle_audience();
+  bundle_public_show();
+  bundle_audience();
+  EXPECT_THAT(bundle_public_show, ThrowsMessage<InputError>(HasSubstr("eu: public = true; us: public = true;")));
+}
 
 TEST_F(EdgeBundlesTest, AnAudienceAddsEdgeBundlesAndChangesNoOther) {
   run_bundle();

@@ -26,4 +26,4 @@ def check_take():
     return result.returncode == 0, "a complete take", result.stdout.strip()
 
 
-run_case(check_take, expected_failure="intermittent")
+run_case(check_take)

@@ -1,7 +1,6 @@
 """The operator narrows `local_networks`. An older space file is then copied over hers, and bundled and installed.
 
-Expected: the narrow networks stay in force. The copy has a new modification time, and so equals a deliberate edit. In
-the control it keeps its time.
+Expected: the narrow networks stay in force. The copy has a new modification time. In the control it keeps its time.
 """
 
 import shutil
@@ -25,4 +24,4 @@ def check_networks():
     return is_narrow, "10.1.0.0/16", "10.1.0.0/16" if is_narrow else "10.0.0.0/8"
 
 
-run_case(check_networks, expected_failure="deterministic")
+run_case(check_networks)

@@ -34,4 +34,4 @@ def check_messages():
     return lost_count == 0, "no lost message", lost_count
 
 
-run_case(check_messages, expected_failure="intermittent")
+run_case(check_messages)

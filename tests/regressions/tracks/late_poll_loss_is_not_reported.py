@@ -29,4 +29,4 @@ def check_state():
     return lost_count == 0 or "lossy" in states, "the state lossy after a loss", actual
 
 
-run_case(check_state, expected_failure="intermittent")
+run_case(check_state)

@@ -40,4 +40,4 @@ def check_backlog():
     return log.count_lost_messages() == 0, "no lost message", log.count_lost_messages()
 
 
-run_case(check_backlog, expected_failure="intermittent")
+run_case(check_backlog)

@@ -34,4 +34,4 @@ def check_capture_times():
     return error_us <= bound_us, f"an error within {bound_us} us", f"{error_us} us"
 
 
-run_case(check_capture_times, expected_failure="intermittent")
+run_case(check_capture_times)
