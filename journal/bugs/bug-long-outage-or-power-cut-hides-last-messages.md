@@ -12,6 +12,8 @@
 - **Fix of the power cut:** A message after a silence is written at once. While messages are under 2 s apart, the record states that its
   end is unknown. If neither the publisher nor a sibling supplies the end after a restart, the site lists a placeholder epoch with one
   message, which nobody has.
+- **A tester of the fix (a model)** found that an orderly stop of the gateway yielded that gap too. Its last write now marks the ends as
+  known (`orderly_stop_invents_lost_message`).
 - **Rejected:** A stored upper bound of the sequence numbers would report a stalled publisher's future messages as lost. A write before
   each receipt costs 50 synchronized writes a second for one voice.
 - **Cost:** The placeholder's gap is false if the publisher's last message was in fact delivered. Each track that has ever ended keeps up

@@ -63,14 +63,16 @@ std::vector<DataEpochRecord> parse_epoch_file(std::string_view content) {
 }
 
 EpochFile::EpochFile(TimePoint now, const std::filesystem::path& path, DataTrackService& tracks)
-    : store_(tracks.get_epoch_store()), writer_(path) {
+    : store_(tracks.get_epoch_store()), writer_(path), start_time_(now) {
   tracks.restore_epochs(now, read_records(path));
 }
 
 EpochFile::~EpochFile() {
   store_.finish_write();  // The writer replaces a pending request.
   store_.request_write();
-  start_write(read_process_clock());
+  records_ = store_.start_write(read_process_clock()).value_or(records_);
+  for (DataEpochRecord& record : records_) record.is_end_unknown &= record.activity_time < start_time_;
+  if (!records_.empty()) writer_.request_write(format_epoch_file(records_));
 }
 
 TimePoint EpochFile::advance(TimePoint now) {
@@ -82,15 +84,12 @@ TimePoint EpochFile::advance(TimePoint now) {
     is_write_pending_ = false;
     store_.finish_write();
   }
-  start_write(now);
-  return is_write_pending_ ? now + kWritePollInterval : kNever;
-}
-
-void EpochFile::start_write(TimePoint now) {
   std::optional<std::vector<DataEpochRecord>> records = store_.start_write(now);
-  if (!records) return;
-  writer_.request_write(format_epoch_file(std::move(*records)));
+  if (!records) return kNever;
+  records_ = std::move(*records);
+  writer_.request_write(format_epoch_file(records_));
   is_write_pending_ = true;
+  return now + kWritePollInterval;
 }
 
 }  // namespace viewcast

@@ -16,17 +16,17 @@ class EpochFile {
  public:
   // Restores the epochs of `tracks`, whose gateway must not have started.
   EpochFile(TimePoint now, const std::filesystem::path& path, DataTrackService& tracks);
-  // Writes the last changes.
+  // Writes the last changes. No message can follow them, so the ends of this process's epochs are known.
   ~EpochFile();
 
   // Call it before the gateway's advance. Returns the time of the next call. Does not wait for the disk.
   TimePoint advance(TimePoint now);
 
  private:
-  void start_write(TimePoint now);
-
   DataEpochStore& store_;
   StateFileWriter writer_;
+  TimePoint start_time_;
+  std::vector<DataEpochRecord> records_;  // Of the last write.
   bool is_write_pending_ = false;
   std::string write_error_;  // Of the last write.
 };

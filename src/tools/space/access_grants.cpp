@@ -103,6 +103,10 @@ void AccessGrants::reject_restored_grants(const std::filesystem::path& space_fil
 
 void AccessGrants::store_file() const {
   auto sites = stored_grants_;
+  // The removal of an edge site ends its public show too.
+  for (auto& [site_name, grants] : sites) {
+    if (grants.contains(kPublicGrant)) grants[kPublicGrant] = false;
+  }
   for (const auto& [site_name, new_grants] : new_grants_) {
     for (auto& [grant, is_granted] : sites[site_name]) is_granted = false;
     for (const std::string& grant : new_grants) sites[site_name][grant] = true;

@@ -105,6 +105,9 @@ TEST_F(EdgeBundlesTest, AShowBecomesPublicAgainOnlyWithAConfirmation) {
   bundle_public_show();
   bundle_audience();
   EXPECT_THAT(bundle_public_show, ThrowsMessage<InputError>(HasSubstr("eu: public = true; us: public = true;")));
+  write_bundles({root_ / "space.toml", root_ / "space", bundles_, /*restores_access=*/true});
+  run_bundle();
+  EXPECT_THROW(bundle_public_show(), InputError);
 }
 
 TEST_F(EdgeBundlesTest, AnAudienceAddsEdgeBundlesAndChangesNoOther) {
