@@ -18,7 +18,9 @@ inline constexpr size_t kMaxProxyHopCount = 4;
 
 struct MissingDataMessage {
   uint64_t sequence = 0;
-  uint16_t received_fragment_mask = 0;  // Bit N is set if the fragment with index N is not needed.
+  // Bit N is set if the fragment with index N is not needed. With UINT16_MAX, the request gets no answer, and only
+  // renews the message and all later ones in each DataLog on its way.
+  uint16_t received_fragment_mask = 0;
 
   static auto tie_fields(auto& self) { return std::tie(self.sequence, self.received_fragment_mask); }
 };
