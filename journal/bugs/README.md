@@ -87,6 +87,7 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [The installer reported a missing token when TLS was first enabled](bug-installer-reports-missing-token.md)
 - [The edge's installer and `systemctl reload` succeeded for a refused reload](bug-installer-reports-refused-reload.md)
 - [an installation after a package's upgrade restarts the earlier release's process](bug-installer-restarts-process-of-earlier-package.md)
+- [a gateway does not start after an installation with `--restart`](bug-restart-with-unreadable-file-stops-gateway.md)
 - [the installers confirm a bundle that lacks a file](bug-installers-accept-incomplete-bundle.md)
 - [Bug: instants wait until their deadline for a layer that is still joining](bug-instants-wait-for-joining-layer.md)
 - [An index of over 64 MiB counted as damage](bug-large-index-is-ignored.md)

@@ -58,6 +58,16 @@ class InstallerTest(unittest.TestCase):
         for name in ("gateway.pem", "token", "revocations.crl", "gateway.toml"):
             self.assertRegex((self.root / "calls").read_text(), rf"sync (\./)?{name}\.new\nsync \.\n")
 
+    def test_a_signal_leaves_no_staging_directory(self):
+        temporary_directory = self.root / "tmp"
+        temporary_directory.mkdir()
+        script = "tar() { kill -HUP $$; }\n" + self.relocate_paths(
+            SOURCE_DIRECTORY / "packaging/viewcast-install-bundle"
+        )
+        environment = {**os.environ, "TMPDIR": str(temporary_directory)}
+        result = subprocess.run(["sh", "-c", script], env=environment, input=b"", check=False)
+        self.assertEqual((result.returncode, list(temporary_directory.iterdir())), (1, []))
+
     def test_every_checked_file_is_installed(self):
         (self.bundle / "tls").mkdir()
         (self.bundle / "tls/gateway 0.crt").write_text("certificate")

@@ -1,8 +1,9 @@
 """A bundle enables TLS on a running gateway. Root can read the key, but the service cannot, as with the mode 0600 that
 openssl and certbot give it.
 
-Expected (viewcast-install-bundle(8)): the installer refuses the bundle, and the gateway keeps running. A user namespace
-has one user, so the mock of systemctl drops root's capabilities, and the key has the mode 0040. The control's has 0640.
+Expected (viewcast-install-bundle(8)): the installer refuses the bundle, also with --restart, and the gateway keeps
+running. A user namespace has one user, so the mocks of systemctl and runuser drop root's capabilities, and the key has
+the mode 0040. The control's has 0640.
 """
 
 import os
@@ -15,6 +16,8 @@ from harness.installed_gateway import SITE_KEYS, install_bundle, prepare_machine
 SERVICE_PREFIX = "setpriv --bounding-set=-all --inh-caps=-all"
 SYSTEMCTL_MOCK = f"""
 print_main_pid() {{ grep -qs gateway "/proc/$(cat ../pid)/cmdline" && cat ../pid || echo 0; }}
+stat() {{ echo viewcast; }}
+runuser() {{ [ "$1 $2 $3" = "-u viewcast --" ] && shift 3 && {SERVICE_PREFIX} "$@"; }}
 systemctl() {{
   case $1 in
     is-active) [ "$(print_main_pid)" != 0 ] ;;
@@ -50,10 +53,14 @@ def check_running_gateway():
     require_condition(is_gateway_running(), "the first installation started no gateway")
     os.chmod("etc/gw.key", 0o640 if IS_CONTROL else 0o040)
     write_bundles(format_site("nyc", [7400], SITE_KEYS))
-    result = install_bundle("nyc", check=False)
-    is_running = is_gateway_running()
-    actual = f"is_running={is_running} after exit code {result.returncode}: {result.stderr}"
-    return is_running, "a running gateway", actual
+    for command in ("installer", "installer --restart"):
+        result = install_bundle("nyc", command, check=False)
+        is_running = is_gateway_running()
+        is_expected = is_running and (result.returncode == 0) == IS_CONTROL
+        if not is_expected:
+            break
+    actual = f"is_running={is_running} after exit code {result.returncode} of {command}: {result.stderr}"
+    return is_expected, "a running gateway", actual
 
 
 run_case(check_running_gateway)
