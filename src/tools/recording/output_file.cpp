@@ -2,13 +2,19 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/sendfile.h>
+#include <sys/stat.h>
 
 #include "core/base/error.h"
 #include "core/base/units.h"
 #include "platform/files/sync_file.h"
+#include "platform/log/log.h"
 
 namespace viewcast::recording {
 namespace {
+
+constexpr int kCreateFlags = O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC;
+constexpr size_t kCopyBlockSize = size_t{1} << 30;
 
 bool is_ready(const std::future<void>& task) {
   return task.valid() && task.wait_for(0s) == std::future_status::ready;
@@ -16,10 +22,25 @@ bool is_ready(const std::future<void>& task) {
 
 }  // namespace
 
-OutputFile::OutputFile(const std::filesystem::path& path)
-    : path_(path), file_(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666)) {
+OutputFile::OutputFile(const std::filesystem::path& path) : path_(path), file_(open(path.c_str(), kCreateFlags, 0666)) {
   if (file_.get() < 0) throw InputError(fmt::format("{}: {}", path.string(), std::generic_category().message(errno)));
   sync_task_ = std::async(std::launch::async, [this] { sync_parent_directory(path_); });
+}
+
+void OutputFile::restore_deleted_file() {
+  struct stat status{};
+  check_system_call(fstat(file_.get(), &status), path_.c_str());
+  if (status.st_nlink > 0) return;
+  write_log_line("warning: {} was deleted or moved to another disk while it was open, and is written again",
+                 path_.string());
+  create_synced_directories(absolute(path_).parent_path());
+  const FileDescriptor copy(check_system_call(open(path_.c_str(), kCreateFlags, 0666), path_.c_str()));
+  off_t offset = 0;
+  while (check_system_call(sendfile(copy.get(), file_.get(), &offset, kCopyBlockSize), path_.c_str()) > 0) continue;
+  sync_file(copy.get());
+  sync_parent_directory(path_);
+  // The descriptor keeps its number, because sync_task_ may be using it.
+  check_system_call(dup3(copy.get(), file_.get(), O_CLOEXEC), path_.c_str());
 }
 
 void OutputFile::append_bytes(ByteSpan bytes) {
@@ -45,6 +66,7 @@ void OutputFile::poll_tasks() {
           bytes = bytes.subspan(check_system_call(write(file_.get(), bytes.data(), bytes.size()), path_.c_str()));
         }
       }
+      restore_deleted_file();
     });
   }
   if (is_ready(sync_task_)) sync_task_.get();
@@ -58,6 +80,7 @@ void OutputFile::finish_file() {
     (write_task_.valid() ? write_task_ : sync_task_).wait();
     poll_tasks();
   }
+  restore_deleted_file();
   close_file(std::move(file_));
 }
 

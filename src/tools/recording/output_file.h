@@ -22,11 +22,13 @@ class OutputFile {
   void append_bytes(ByteSpan bytes);
   // Starts to write and sync the queued bytes, as far as no earlier write or sync still runs. Call it frequently.
   void poll_tasks();
-  // Returns when all bytes are on the disk.
+  // Returns when all bytes are on the disk, also if the file was deleted meanwhile.
   void finish_file();
 
  private:
   void finish_write();
+  // Copies a file that has lost its last name to path_, and continues there. No write may run meanwhile.
+  void restore_deleted_file();
 
   std::filesystem::path path_;
   FileDescriptor file_;

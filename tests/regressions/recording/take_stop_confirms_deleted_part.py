@@ -9,7 +9,7 @@ from pathlib import Path
 
 from harness import osc_studio as osc
 from harness import single_studio as studio
-from harness.case import IS_CONTROL, require_condition, run_case
+from harness.case import IS_CONTROL, require_condition, run_case, run_viewcast
 
 
 def check_take():
@@ -22,15 +22,15 @@ def check_take():
     require_condition(start.returncode == 0, start.stdout)
     shutil.copytree("takes/on-air", "archive")
     if not IS_CONTROL:
-        shutil.rmtree("takes/on-air")
+        shutil.rmtree("takes/on-air", ignore_errors=True)  # The recorder may restore its part meanwhile.
     time.sleep(2)
     stop = osc.run_take_command("stop")
-    part_count = len(list(Path("takes").glob("on-air/*/*.mcap")))
+    merge = run_viewcast("take", "merge", *Path("takes").glob("on-air/*"), "--output", "take.mcap", check=False)
     return (
-        part_count > 0 or stop.returncode != 0,
-        "a part on the disk, or exit code 1",
-        f"{part_count} parts, and exit code {stop.returncode}: {stop.stdout}",
+        stop.returncode == merge.returncode == 0,
+        "a complete take",
+        f"stop: {stop.stdout}merge: {merge.stdout}{merge.stderr}",
     )
 
 
-run_case(check_take, expected_failure="intermittent")
+run_case(check_take)
