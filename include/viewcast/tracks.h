@@ -90,7 +90,7 @@ static inline viewcast_result viewcast_track_client_create(const viewcast_track_
                                                            viewcast_track_client** client) {
   return viewcast_track_client_create_with_size(options, sizeof(*options), client);
 }
-VIEWCAST_API void viewcast_track_client_destroy(viewcast_track_client* client);
+VIEWCAST_API void viewcast_track_client_destroy(viewcast_track_client* client); /* May wait 3 s for a gateway. */
 
 VIEWCAST_API int64_t viewcast_track_client_get_time_us(viewcast_track_client* client);
 
@@ -104,7 +104,7 @@ VIEWCAST_API viewcast_result viewcast_track_client_get_space_clock(viewcast_trac
  * of the previous message, nor in the future.
  *
  * Fails with VIEWCAST_ERROR_LIMIT, and drops the message, while the track is more than 400 ms ahead of either declared
- * rate or the gateway has no room for it. A later call may succeed. */
+ * rate or the gateway has no room for it. Rate that was unused since the capture counts. A later call may succeed. */
 VIEWCAST_API viewcast_result viewcast_track_client_publish_message(viewcast_track_client* client, const void* payload,
                                                                    size_t payload_size, int64_t capture_time_us);
 /* The same for a message whose true capture time is up to capture_time_error_us from capture_time_us, as in

@@ -3,6 +3,7 @@
 import array
 import cmath
 import math
+import socket
 import subprocess
 import threading
 import time
@@ -106,6 +107,15 @@ class TrackTest(SiteTestCase):
         ]:
             with self.subTest(message):
                 self.assertRaisesRegex(viewcast.Error, message, call)
+
+    def test_closing_a_publisher_without_a_gateway_ends(self):
+        with socket.socket(type=socket.SOCK_DGRAM) as silent_socket:
+            silent_socket.bind(("127.0.0.1", 0))
+            address = f"127.0.0.1:{silent_socket.getsockname()[1]}"
+            start_time_s = time.monotonic()
+            with tracks.TrackClient([address], self.site.get_credential("track-music")) as publisher:
+                publisher.publish_message(b"go")
+            self.assertTrue(2.9 < time.monotonic() - start_time_s < TIMEOUT_S)
 
     def test_exceeding_the_declared_rate_is_an_error(self):
         publisher = self.create_client("track-music", bits_per_second=100, messages_per_second=1)

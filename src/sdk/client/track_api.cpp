@@ -1,4 +1,6 @@
 // The C API of data tracks.
+#include <thread>
+
 #include "platform/runtime/poll_timer.h"
 #include "sdk/client/api_errors.h"
 #include "sdk/client/caller_abi.h"
@@ -9,6 +11,10 @@
 using namespace viewcast;  // NOLINT(google-build-using-namespace): the C API is in the global namespace.
 
 namespace {
+
+// Outlasts a handshake or a failover, and a reliable subscriber's request for a message that has missed its deadline.
+constexpr Duration kLingerTimeout = 3s;
+constexpr Duration kLingerPollInterval = 5ms;
 
 // The strings that a struct of the C API points to.
 struct TrackStrings {
@@ -62,6 +68,12 @@ viewcast_result viewcast_track_client_create_with_size(const viewcast_track_clie
 void viewcast_track_client_destroy(viewcast_track_client* client) {
   const std::unique_ptr<viewcast_track_client> owner(client);
   if (!owner) return;
+  const auto is_delivery_pending = [&] {
+    const auto lock = owner->endpoint.lock_state();
+    return owner->endpoint.is_delivery_pending(kLingerTimeout);
+  };
+  while (owner->socket_host.get_thread_error() == nullptr && is_delivery_pending())
+    std::this_thread::sleep_for(kLingerPollInterval);
   owner->socket_host.stop_thread();
 }
 

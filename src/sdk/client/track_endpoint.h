@@ -45,6 +45,10 @@ class TrackEndpoint final : public ClientEndpoint, private GatewayChannel {
   [[nodiscard]] uint64_t count_undelivered_messages() const {
     return publisher_ ? publisher_->count_undelivered_messages() : 0;
   }
+  // Whether a message is undelivered that was published within max_age, and that a gateway may still get.
+  [[nodiscard]] bool is_delivery_pending(Duration max_age) const {
+    return publisher_ && !is_replaced_ && publisher_->get_last_undelivered_time() > get_time() - max_age;
+  }
   [[nodiscard]] bool is_replaced() const { return is_replaced_; }
 
  private:

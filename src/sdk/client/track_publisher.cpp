@@ -110,10 +110,8 @@ const DataGrant* TrackPublisher::find_grant(PeerId gateway) const {
   return entry == gateways_.end() ? nullptr : &entry->second.grant;
 }
 
-bool TrackPublisher::charge_late_message(TimePoint now, TimePoint capture_time, size_t payload_size) {
+bool TrackPublisher::charge_late_message(TimePoint now, bool is_within_rate, size_t payload_size) {
   const DataTrackDescriptor& descriptor = publication_.descriptor;
-  // What a stalled source delivers too late uses the rate of the stall, so that it delays no timely message.
-  const bool is_within_rate = rate_limiter_.charge_message(now, descriptor, payload_size, now - capture_time);
   if (!is_within_rate && repair_bucket_.get_backlog(now) > kMaxDataBurst) return false;
   const BitRate repair_rate =
       std::clamp(descriptor.get_wire_rate() * kRepairRateFactor, kMinRepairRate, kMaxRepairRate);
@@ -126,14 +124,16 @@ std::optional<std::string> TrackPublisher::queue_message(TimePoint now, ByteSpan
                                                          Duration capture_error, bool is_private) {
   const DataTrackDescriptor& descriptor = publication_.descriptor;
   const bool is_late = now > capture_time + retention_time_;
-  if (is_late ? !charge_late_message(now, capture_time, payload.size())
-              : !rate_limiter_.charge_message(now, descriptor, payload.size())) {
+  const Duration delay = std::max(now - capture_time, 0us);
+  // The backlog of a stalled source uses the rate of the stall. get_max_gateway_data_burst admits its timely part.
+  const bool is_within_rate = rate_limiter_.charge_message(now, descriptor, payload.size(), delay);
+  if (!(is_late ? charge_late_message(now, is_within_rate, payload.size()) : is_within_rate)) {
     return fmt::format("track {}/{} exceeds its bits_per_second = {} or its messages_per_second = {}",
                        descriptor.site_name, descriptor.name, descriptor.bits_per_second,
                        descriptor.messages_per_second);
   }
   ++last_sequence_;
-  publish_delay_ = std::max(now - capture_time, 0us);
+  publish_delay_ = delay;
   if (is_late) {
     ++expired_message_count_;
   } else {
@@ -150,7 +150,7 @@ std::optional<std::string> TrackPublisher::queue_message(TimePoint now, ByteSpan
     if (air_.is_informed()) apply_air_state(packet);
     stamp_packet(now, packet);
     history_.add_packet(now, packet);
-    undelivered_packets_[packet.packet_number] = {packet.sequence, now + kDataLogDuration};
+    undelivered_packets_[packet.packet_number] = {packet.sequence, now, now + kDataLogDuration};
     if (!is_late) packets_.push_back(std::move(packet));
   }
   return std::nullopt;
@@ -178,6 +178,10 @@ uint64_t TrackPublisher::count_undelivered_messages() const {
   std::set<uint64_t> sequences;
   for (const UndeliveredPacket& packet : std::views::values(undelivered_packets_)) sequences.insert(packet.sequence);
   return sequences.size();
+}
+
+TimePoint TrackPublisher::get_last_undelivered_time() const {
+  return undelivered_packets_.empty() ? kDistantPast : undelivered_packets_.rbegin()->second.publish_time;
 }
 
 uint64_t TrackPublisher::count_unacknowledged_messages() const {

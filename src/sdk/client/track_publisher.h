@@ -46,6 +46,8 @@ class TrackPublisher {
   // Of the messages that the history keeps, those that an exit would lose: a gateway has neither acknowledged
   // them nor requested them for a reliable subscriber.
   [[nodiscard]] uint64_t count_undelivered_messages() const;
+  // When the newest of those messages was published, or kDistantPast.
+  [[nodiscard]] TimePoint get_last_undelivered_time() const;
 
  private:
   struct Gateway {
@@ -62,12 +64,13 @@ class TrackPublisher {
   };
   struct UndeliveredPacket {
     uint64_t sequence = 0;
+    TimePoint publish_time;
     TimePoint expiry_time;
     bool is_sent = false;
   };
 
-  // Returns false, and charges nothing, if neither the track's rate since capture_time nor the repairs' rate has room.
-  bool charge_late_message(TimePoint now, TimePoint capture_time, size_t payload_size);
+  // Returns false, and charges nothing, if the message is neither within the track's rate nor within the repairs'.
+  bool charge_late_message(TimePoint now, bool is_within_rate, size_t payload_size);
   void apply_air_state(DataPacket& packet) const;
   void stamp_packet(TimePoint now, DataPacket& packet) const;
   void remove_expired_packets(TimePoint now);

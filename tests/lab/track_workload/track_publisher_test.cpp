@@ -73,9 +73,9 @@ TEST(TrackPublisherTest, CountsTheMessagesThatNoGatewayHasAcknowledged) {
 
 class LateMessageTest : public testing::Test {
  protected:
-  void start_publisher(const DataTrackDescriptor& descriptor) {
+  void start_publisher(const DataTrackDescriptor& descriptor, Duration deadline = 300ms) {
     publisher_.emplace(DataPublication{.descriptor = descriptor}, peer_.transport, clock_, air_);
-    publisher_->receive_grant(peer_.gateway, encode_message(DataGrant{.deadline = 300ms}));
+    publisher_->receive_grant(peer_.gateway, encode_message(DataGrant{.deadline = deadline}));
   }
 
   bool publish_message(Duration time, Duration capture_time, size_t payload_size = 160) {
@@ -118,6 +118,16 @@ TEST_F(LateMessageTest, ABurstOfTheFastestTrackDrainsAtItsDeclaredRate) {
   const DataTrackDescriptor descriptor{"site0", "cues", "", kMaxDataBitsPerSecond, kMaxDataMessagesPerSecond};
   const double message_bit_count = 8.0 * static_cast<double>(get_data_wire_size(descriptor.name, 500));
   EXPECT_NEAR(measure_drain_bps(descriptor, 500) / message_bit_count, kMaxDataMessagesPerSecond, 15);
+}
+
+TEST_F(LateMessageTest, ATimelyBacklogUsesTheRateSinceItsCaptureAndFitsTheGatewaysLimit) {
+  constexpr Duration kDeadline = 1s;
+  start_publisher({"site0", "music", "", 64'000, 50}, kDeadline);
+  for (Duration time = 0s; time < 3s; time += 20ms)
+    ASSERT_TRUE(publish_message(std::max<Duration>(time, 900ms), time)) << time.count();
+  int accepted_count = 0;
+  for (int index = 0; index < 500; ++index) accepted_count += publish_message(10s, 10s - kDeadline) ? 1 : 0;
+  EXPECT_NEAR(accepted_count, 50 * to_seconds(get_max_gateway_data_burst(kDeadline)), 2);
 }
 
 TEST_F(LateMessageTest, ABacklogUsesTheRateSinceItsCaptureAtOnce) {

@@ -1,6 +1,6 @@
 """The music is silent only where it is cut off for longer than the deadline (docs/music.md).
 
-The deadline is 1 s, and the player stalls for 0.7 s during the piece's tone. In the control it stalls for 0.2 s.
+The deadline is 1.8 s, and the player stalls for 0.7 s during the piece's tone. In the control it stalls for 0.2 s.
 """
 
 import signal
@@ -14,10 +14,10 @@ from harness.case import IS_CONTROL, VIEWCAST, run_case, run_viewcast, start_pro
 
 def check_music():
     osc.write_piece("duet.wav", 30)
-    studio.write_bundles("camera_count = 0", deadline_ms=1000)
+    studio.write_bundles("camera_count = 0", deadline_ms=1800)
     studio.start_gateway()
     player = studio.start_player("duet.wav")
-    options = [*studio.get_connection_options("viewer-lobby"), "--track=*/music", "--output=heard", "--duration-s=5"]
+    options = [*studio.get_connection_options("viewer-lobby"), "--track=*/music", "--output=heard", "--duration-s=8"]
     receiver = start_process([VIEWCAST, "audio", "receive", *options], "receiver.log")
     studio.wait_for_log("receiver", "studio/music")
     time.sleep(1)
@@ -34,4 +34,4 @@ def check_music():
     )
 
 
-run_case(check_music, expected_failure="intermittent")
+run_case(check_music)

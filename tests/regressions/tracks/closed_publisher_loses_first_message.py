@@ -22,7 +22,7 @@ def check_message():
             wait_for_precondition(lambda: not publisher.get_connection_error(), "the publisher")
         publisher.publish_message(b"go")
     message = subscriber.wait_for_message(4)
-    return message, "the cue or a gap", message
+    return message and message.payload == b"go", "the cue", message
 
 
-run_case(check_message, expected_failure="intermittent")
+run_case(check_message)
