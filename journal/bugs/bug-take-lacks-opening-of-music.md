@@ -5,5 +5,11 @@
   `merge` said `complete`.
 - **Cause:** The player publishes a sample one lead before it is heard. `PartRecorder` fetches tracks only from 100 ms
   before the cue.
-- **Fix:** Open.
-- **Test:** `KnownIssue.take_lacks_opening_of_music`.
+- **Fix:** The recorder subscribes to its site's tracks of the formats `music` and `osc` 2 s earlier, and keeps the messages
+  whose presentation time is in the take. That also keeps timed cues that were sent just before the take. `export` adds the
+  lead to a gap of the music, or of its site.
+- **Test:** `Regression.recording.take_lacks_opening_of_music`, which now also checks cues, and
+  `test_a_gap_of_the_music_counts_at_the_time_at_which_it_is_played`.
+- **Cost:** A take with a running player begins up to one lead before its command.
+- **Not chosen:** Fetching all tracks earlier would add a backlog to each take's start, and gaps from before the take. For the
+  same reason, a cue that is sent over 2 s before the take is not fetched.

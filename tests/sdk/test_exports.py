@@ -51,7 +51,10 @@ class ExportTest(unittest.TestCase):
             elif topic[-1].isdigit():
                 strings = b"viewcast.frame.v1", encode_strings(b"tick_period_us", b"%d" % period_us)
             else:
-                strings = b"viewcast.track.v1", encode_strings(b"format", b"opus")
+                strings = (
+                    b"viewcast.track.v1",
+                    encode_strings(b"format", b"music" if topic.endswith("/music") else b"opus"),
+                )
             content += encode_record(4, struct.pack("<HH", channel, 0) + encode_strings(topic.encode(), *strings))
         for index, (time_us, topic, data) in enumerate(sorted(messages, key=lambda message: message[0])):
             data = struct.pack("<BQQ", 1, 1, index) + data if "/" in topic else json.dumps(data).encode()
@@ -135,6 +138,17 @@ class ExportTest(unittest.TestCase):
         self.assertEqual(len(self.probe_video("v", "packet=pts_time")), 40)
         with wave.open(str(self.directory / "out.wav")) as sound:
             self.assertEqual(sound.getnframes(), 2 * 48_000)
+
+    def test_a_gap_of_the_music_counts_at_the_time_at_which_it_is_played(self):
+        gaps = [
+            {"source": source, "start_us": START_US + 1_000_000, "end_us": START_US + 1_500_000, "text": f"<{source}>"}
+            for source in ("lon", "lon/music", "nyc")
+        ]
+        music = struct.pack("<HH", 2000, 0) + OPUS_SILENCE
+        self.write_frames([0, 8_000_000], [(0, "lon/music", music), (8_000_000, "viewcast.take", {"gaps": gaps})])
+        for start_s, expected_sources in [(1, ["lon", "nyc"]), (3, ["lon", "lon/music"]), (4, [])]:
+            log = self.export_take(f"{start_s}.wav --start-s {start_s} --duration-s 1")
+            self.assertEqual([gap["source"] for gap in gaps if gap["text"] in log], expected_sources)
 
     def test_an_export_names_the_sources_whose_gaps_the_take_only_counts(self):
         notes = ["lon/0 has 24 more gaps", "lon/voice has 1 more gaps", "lon/0 has one layer"]

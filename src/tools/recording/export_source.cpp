@@ -6,6 +6,7 @@
 
 #include "platform/files/json_field.h"
 #include "sdk/rgbd/embedded_payload.h"
+#include "tools/recording/presentation_time.h"
 #include "tools/recording/recorded_layout.h"
 
 namespace viewcast::recording {
@@ -122,7 +123,25 @@ bool ExportSource::has_audio() const {
   });
 }
 
-void ExportSource::log_missing_material(bool includes_streams) const {
+std::map<std::string, uint64_t> ExportSource::read_music_leads_ns() {
+  std::set<std::string> unread_names;
+  for (const auto& [name, track] : summary_.tracks) {
+    if (track.declaration.format == audio::kMusicFormat && !is_muted(name)) unread_names.insert(name);
+  }
+  std::map<std::string, uint64_t> leads_ns;
+  if (unread_names.empty()) return leads_ns;
+  source_.read_recording([&](RecordingReader& reader) {
+    reader.skip_chunks_outside({});
+    for (std::optional<RecordedFrame> item; !unread_names.empty() && (item = reader.read_frame());) {
+      const std::string name(item->stream_name);
+      if (unread_names.erase(name) > 0)
+        leads_ns[name] = read_presentation_time(audio::kMusicFormat, item->payload, 0us) / 1ns;
+    }
+  });
+  return leads_ns;
+}
+
+void ExportSource::log_missing_material(bool includes_streams) {
   const double end_seconds =
       options_.start_seconds + (std::isinf(options_.duration_seconds) ? 0 : options_.duration_seconds);
   // The last frame lasts for a period, and the message has one decimal.
@@ -140,11 +159,19 @@ void ExportSource::log_missing_material(bool includes_streams) const {
   const nlohmann::json root = parse_json(take_text_, options_.file);
   JsonField::Document document{.file_name = options_.file};
   const JsonField take(root, "take", document);
+  const std::map<std::string, uint64_t> music_leads_ns = read_music_leads_ns();
   for (const JsonField& gap : take.get_member("gaps").get_elements(0, SIZE_MAX)) {
-    if (read_time_ns(gap.get_member("start_us")) >= get_start_time_ns() + to_ns(options_.duration_seconds) ||
-        (options_.start_seconds > 0 && read_time_ns(gap.get_member("end_us")) < get_start_time_ns()) ||
-        !is_exported(gap.get_member("source").get_string()))
-      continue;
+    const std::string name = gap.get_member("source").get_string();
+    const auto is_selected = [&](uint64_t lead_ns) {
+      return read_time_ns(gap.get_member("start_us")) + lead_ns <
+                 get_start_time_ns() + to_ns(options_.duration_seconds) &&
+             (options_.start_seconds == 0 || read_time_ns(gap.get_member("end_us")) + lead_ns >= get_start_time_ns());
+    };
+    // A gap has capture times, and the music of a track or site is missing one lead later.
+    const bool lacks_music = std::ranges::any_of(music_leads_ns, [&](const auto& entry) {
+      return (entry.first == name || entry.first.starts_with(name + "/")) && is_selected(entry.second);
+    });
+    if (!lacks_music && (music_leads_ns.contains(name) || !is_selected(0) || !is_exported(name))) continue;
     write_log_line("warning: the export covers a gap of the take: {}", read_printable_text(gap.get_member("text")));
   }
   const std::optional<JsonField> notes = take.find_member("notes");

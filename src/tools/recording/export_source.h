@@ -27,7 +27,7 @@ class ExportSource {
   [[nodiscard]] bool check_chunks() const;
 
   // Logs what the selection lacks: the gaps that a merged take lists, and the time past the recording's end.
-  void log_missing_material(bool includes_streams) const;
+  void log_missing_material(bool includes_streams);
 
   // Whether the recording has an audio track that is not muted.
   [[nodiscard]] bool has_audio() const;
@@ -45,6 +45,8 @@ class ExportSource {
  private:
   [[nodiscard]] bool is_stream_selected(std::string_view stream_name) const;
   [[nodiscard]] uint64_t get_start_time_ns() const;
+  // By name, for each music track that is not muted: the lead of its first message.
+  std::map<std::string, uint64_t> read_music_leads_ns();
 
   const ExportOptions& options_;
   std::string take_text_;  // The report of a merged take.

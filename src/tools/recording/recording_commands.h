@@ -23,6 +23,8 @@ struct RecordOptions {
   viewcast_viewer_options viewer{.accepts_partial_frames = true};
   Tolerances tolerances;
   std::vector<std::string> excluded_tracks;  // Patterns.
+  // Of the tracks that `tracks` matches, those whose messages from before the start may be presented after it.
+  std::vector<std::string> presented_tracks;
 };
 
 // Records until should_stop(recorded frame count), which is called about every 10 ms. Returns whether the recording is

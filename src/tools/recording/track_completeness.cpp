@@ -88,6 +88,11 @@ bool TrackCompleteness::record_message(const viewcast_track_message& message) {
   return true;
 }
 
+void TrackCompleteness::skip_message(const std::string& track_name) {
+  const auto entry = tracks_.find(track_name);
+  if (entry != tracks_.end() && entry->second.pending_count > 0) --entry->second.pending_count;
+}
+
 void TrackCompleteness::record_listing(const viewcast_track_info& info, TimePoint closed_time) {
   if (std::ranges::none_of(patterns_, [&](const std::string& pattern) { return matches_pattern(pattern, info.track); }))
     return;

@@ -37,6 +37,8 @@ class TrackCompleteness {
 
   // `message` may be a gap. Returns whether it belongs in the file.
   bool record_message(const viewcast_track_message& message);
+  // For a polled message that precedes the recording.
+  void skip_message(const std::string& track_name);
   // Call it for each listed track, after record_message for all that can be polled. `closed_time` is the present
   // time if the track is listed as closed.
   void record_listing(const viewcast_track_info& info, TimePoint closed_time = kNever);

@@ -6,21 +6,38 @@
 #include "platform/runtime/process_clock.h"
 #include "platform/security/credential.h"
 #include "sdk/client/track_inspection.h"
+#include "tools/recording/presentation_time.h"
 #include "tools/stream_io/stream_commands.h"
+#include "tools/stream_io/track_calls.h"
 
 namespace viewcast::recording {
 
 TrackRecorder::TrackRecorder(const RecordOptions& options, TimePoint start_time)
     : excluded_patterns_(options.excluded_tracks),
+      presented_tracks_(options.presented_tracks),
+      start_time_(std::min(start_time, TimePoint(read_api_clock()))),
       completeness_(options.tracks, options.site_names, TimePoint(read_api_clock())) {
   if (options.tracks.empty()) return;
   client_.emplace(create_client<TrackClient>(options.connection, viewcast_track_client_options{}));
   own_site_ = Credential::load_file(options.connection.credential_path).get_identity().get_site_id();
-  const TimePoint now(read_api_clock());
-  const Duration backlog = now - std::min(start_time, now);
-  if (set_backdated_subscriptions(*client_->get_handle(), detail::get_c_strings(options.tracks), backlog) !=
-      VIEWCAST_OK)
-    throw InputError(viewcast_get_last_error());
+  // A pattern keeps the backlog of the call that has added it.
+  std::vector<std::string> patterns;
+  const auto add_patterns = [&](const std::vector<std::string>& new_patterns, Duration lead) {
+    patterns.insert(patterns.end(), new_patterns.begin(), new_patterns.end());
+    const TimePoint now(read_api_clock());
+    const Duration backlog = now - std::min(start_time, now) + lead;
+    if (set_backdated_subscriptions(*client_->get_handle(), detail::get_c_strings(patterns), backlog) != VIEWCAST_OK)
+      throw InputError(viewcast_get_last_error());
+  };
+  add_patterns(presented_tracks_, kMaxPresentationLead);
+  add_patterns(options.tracks, 0us);
+}
+
+bool TrackRecorder::is_presented_before_start(const viewcast_track_message& message, Duration unix_offset) const {
+  if (message.gap != VIEWCAST_TRACK_GAP_NONE || std::ranges::count(presented_tracks_, message.track) == 0) return false;
+  const Duration capture_time = Duration(message.capture_time_us) + unix_offset;
+  return TimePoint(read_presentation_time(message.format, get_payload(message), capture_time) - unix_offset) <
+         start_time_;
 }
 
 bool TrackRecorder::is_excluded(const std::string& track_name) const {
@@ -36,7 +53,12 @@ void TrackRecorder::write_messages(RecordingSink& sink, int64_t unix_offset_us,
                                    std::span<const std::string> site_names) {
   if (!client_) return;
   while (const viewcast_track_message* message = client_->poll_message()) {
-    if (is_excluded(message->track) || !completeness_.record_message(*message)) continue;
+    if (is_excluded(message->track)) continue;
+    if (is_presented_before_start(*message, Duration(unix_offset_us))) {
+      completeness_.skip_message(message->track);
+      continue;
+    }
+    if (!completeness_.record_message(*message)) continue;
     const uint64_t time_ns = static_cast<uint64_t>(message->capture_time_us + unix_offset_us) * 1000;
     sink.write_frame({.stream_name = message->track,
                       .instant_time_ns = time_ns,

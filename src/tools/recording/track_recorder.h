@@ -11,7 +11,8 @@ namespace viewcast::recording {
 class TrackRecorder {
  public:
   // Without options.tracks it connects to nothing. It also fetches the messages since start_time, which is on the
-  // client library's clock. Throws InputError.
+  // client library's clock, and the earlier ones of options.presented_tracks that are presented after it. Throws
+  // InputError.
   TrackRecorder(const RecordOptions& options, TimePoint start_time);
 
   // Adding `unix_offset_us` converts the library's clock to Unix time. `site_names` are those of the layout.
@@ -22,8 +23,11 @@ class TrackRecorder {
 
  private:
   [[nodiscard]] bool is_excluded(const std::string& track_name) const;
+  [[nodiscard]] bool is_presented_before_start(const viewcast_track_message& message, Duration unix_offset) const;
 
   std::vector<std::string> excluded_patterns_;
+  std::vector<std::string> presented_tracks_;
+  TimePoint start_time_;
   std::optional<TrackClient> client_;
   SiteId own_site_ = SiteId::kNone;
   TrackCompleteness completeness_;

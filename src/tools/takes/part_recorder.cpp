@@ -25,6 +25,11 @@ bool is_track(const SourceAccount& source) {
   return source.name.find('/') != std::string::npos && !is_stream(source);
 }
 
+std::vector<std::string> select_site_tracks(std::vector<std::string> names, const std::string& site_name) {
+  std::erase_if(names, [&](const std::string& name) { return !recording::matches_pattern(site_name + "/*", name); });
+  return names;
+}
+
 std::string format_count(ptrdiff_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
@@ -43,7 +48,8 @@ PartRecorder::PartRecorder(const Settings& settings, const std::string& take_nam
                .ranking = {settings.site_name + "/*"},
                .tracks = {settings.site_name + "/*"},
                .site_names = {settings.site_name},
-               .excluded_tracks = {kOmittedTrackPatterns.begin(), kOmittedTrackPatterns.end()}},
+               .excluded_tracks = {kOmittedTrackPatterns.begin(), kOmittedTrackPatterns.end()},
+               .presented_tracks = select_site_tracks(space.presented_tracks, settings.site_name)},
       unfinished_takes_(settings.directory, settings.site_name),
       space_(std::move(space)),
       report_{.take_name = take_name,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "tools/recording/presentation_time.h"
 #include "tools/recording/recorder.h"
 #include "tools/takes/take_clients.h"
 
@@ -30,8 +31,10 @@ SpaceState SpaceMonitor::read_space() {
     const std::string site_name = name.substr(0, name.find('/'));
     if (is_status_track(name)) roster_.record_recorder(site_name);
     if (std::ranges::none_of(kOmittedTrackPatterns,
-                             [&](const char* pattern) { return recording::matches_pattern(pattern, name); }))
+                             [&](const char* pattern) { return recording::matches_pattern(pattern, name); })) {
       space.site_names.insert(site_name);
+      if (recording::has_presentation_lead(track.format)) space.presented_tracks.push_back(name);
+    }
   }
   const std::optional<std::vector<std::string>> unreachable_names = subscriber_.list_unreachable_sites();
   for (const std::string& name : unreachable_names.value_or(std::vector<std::string>())) {

@@ -118,6 +118,12 @@ TEST_F(TrackCompletenessTest, APendingMessageThatArrivesAfterTheLastListingIsNot
   EXPECT_THAT(finish_recording(/*has_later_report=*/false).failures, ElementsAre(HasSubstr("unverified from 1.00")));
 }
 
+TEST_F(TrackCompletenessTest, APendingMessageFromBeforeTheRecordingIsNotLost) {
+  completeness.record_listing({.track = "a/cues", .pending_message_count = 1});
+  completeness.skip_message("a/cues");
+  EXPECT_THAT(finish_recording(/*has_later_report=*/false).failures, ElementsAre(HasSubstr("unverified from 0.00")));
+}
+
 TEST_F(TrackCompletenessTest, WithheldMessagesAreNamedAndAreNoLoss) {
   record_message(1s);
   lose_messages(2, VIEWCAST_TRACK_GAP_WITHHELD);
