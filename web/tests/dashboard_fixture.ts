@@ -45,6 +45,7 @@ function makeGateway(site: string, pollCount: number): Gateway {
     viewers: [
       {
         name: `wall-of-${site}`,
+        address: "192.0.2.1:5000",
         quality: 1,
         latency_ms: 120,
         capacity_mbps: 900,
@@ -68,7 +69,14 @@ export function makeStatus(pollCount: number): SpaceStatus {
     problems: [makeProblem({ duration_s: pollCount })],
     site_urls: [],
     watchers: [
-      { site: "rehearsal-studio-1", viewer: "critic", is_outside: true, camera_indexes: [0], tracks: ["music"] },
+      {
+        site: "rehearsal-studio-1",
+        viewer: "critic",
+        address: "192.0.2.2:5000",
+        is_outside: true,
+        camera_indexes: [0],
+        tracks: ["music"],
+      },
     ],
     unreported_sites: SITE_NAMES.slice(-1),
     gateways: names.map((site) => makeGateway(site, pollCount)) as SpaceStatus["gateways"],

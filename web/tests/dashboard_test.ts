@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { dirname } from "node:path";
 import { after, afterEach, before, beforeEach, describe, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
-import type { Problem } from "../pages/dashboard/status.js";
+import type { Problem, SpaceStatus } from "../pages/dashboard/status.js";
 import { makeHistory, makeProblem, makeStatus } from "./dashboard_fixture.js";
 import { EXECUTABLE, launchBrowser, makeScenario, openPage, TestbedRun, waitUntil } from "./harness.js";
 
@@ -330,6 +330,58 @@ void describe("the dashboard of 32 sites", () => {
     await setHidden(false);
     await waitForText("#air b", /its sound off the air/);
     assert.equal(await page.locator("#air-result").textContent(), "");
+  });
+
+  async function serveStatus(modifyStatus: (status: SpaceStatus) => void): Promise<void> {
+    await page.route("**/api/space", (route) => {
+      const status = makeStatus(++gateway.pollCount);
+      modifyStatus(status);
+      return route.fulfill({ json: status });
+    });
+  }
+
+  void test("the audience's card keeps a dead edge, whichever site is selected", async () => {
+    await page.getByLabel("Site").selectOption("rehearsal-studio-1");
+    const counts = { viewer_count: 12, limited_count: 0, stalled_count: 0, egress_mbps: 9, cpu_percent: 1 };
+    await serveStatus((status) => {
+      status.gateways[0].edges = [{ name: "eu/1", parent: "gateway hub/0", ...counts }];
+      status.problems = [makeProblem({ kind: "edge_down", severity: "warning", site: "eu", subject: "edge eu/0" })];
+    });
+    await waitForText("#audience-card:not([hidden]) tbody", /^eu\/0not connectedeu\/1gateway hub\/012/);
+  });
+
+  void test("viewers of one name differ by address, and one without reports has no quality", async () => {
+    await serveStatus((status) => {
+      const addresses = ["192.0.2.7:1", "192.0.2.8:1"];
+      const [own] = status.gateways;
+      own.viewers = own.viewers.flatMap((viewer) =>
+        addresses.map((address) => ({ ...viewer, name: "browser", address, quality: null })),
+      );
+      status.watchers = status.watchers.flatMap((watcher) =>
+        addresses.map((address) => ({ ...watcher, viewer: "browser", address })),
+      );
+    });
+    await waitForText("#viewers", /browser \(192.0.2.7:1\).*not reported.*browser \(192.0.2.8:1\)/);
+    await waitForText("#watchers", /browser \(192.0.2.7:1\).*browser \(192.0.2.8:1\)/);
+  });
+
+  void test("a phone's first screen has a large off-air button, however many problems there are", async () => {
+    await page.setViewportSize({ width: 360, height: 640 });
+    gateway.problems = Array.from({ length: 30 }, (_, index) => makeProblem({ remedy: `Remedy ${index}.` }));
+    await waitForText("#problems", /Remedy 29/);
+    const selector = 'button[data-key="api/air/off"]';
+    assert.ok(await isInViewport(selector));
+    assert.ok(((await page.locator(selector).boundingBox())?.height ?? 0) >= 44);
+    await waitForText("#air", /on the air" includes the cameras that were taken off singly/);
+  });
+
+  void test("the figures look stale while a held pointer stops their updates", async () => {
+    await page.locator("#air b").hover();
+    await page.mouse.down();
+    await waitForText("#verdict", /^Paused while the pointer is down/);
+    await page.locator("main.stale").waitFor();
+    await page.mouse.up();
+    await page.locator("main:not(.stale)").waitFor();
   });
 
   void test("markup in a name stays text", async () => {

@@ -234,7 +234,7 @@ void Edge::Implementation::send_requests(TimePoint now) {
 void Edge::Implementation::send_loads(TimePoint now) {
   load_time_ = now + kLoadInterval;
   const LastHopStatistics native = viewers_.get_statistics(now);
-  EdgeLoads loads{.edges = feed_.list_loads()};
+  EdgeLoads loads{.edges = feed_.list_loads(/*is_origin=*/false)};
   loads.edges.resize(std::min(loads.edges.size(), EdgeLoads::kMaxEdgeCount - 1));
   loads.edges.insert(loads.edges.begin(),
                      {.name = format_member_name(identity_),

@@ -9,8 +9,6 @@ namespace {
 constexpr Duration kMinUpdateInterval = 5ms;
 constexpr Duration kWeightInterval = 500ms;
 constexpr float kPredictedShare = 0.3F;
-// Of a layer without a viewer. It is below the weight of one viewer's last rank.
-constexpr float kIdleWeight = 0.01F;
 
 float to_rank_weight(int64_t weight) {
   return static_cast<float>(weight) / static_cast<float>(kFirstRankWeight);
@@ -52,7 +50,7 @@ StreamWeights UpstreamDemand::sum_weights(TimePoint now) {
   std::erase_if(request_times_, [now](const auto& entry) { return now > entry.second + kLingerTime; });
   for (const auto& [track, time] : request_times_) {
     float& weight = sums[track.get_stream()].at(track.layer);
-    weight = std::max(weight, kIdleWeight);
+    weight = std::max(weight, kIdleEdgeWeight);
   }
   return sums;
 }

@@ -298,13 +298,39 @@ StreamWeights EdgeFeed::sum_weights(bool includes_refused) const {
   return sums;
 }
 
-std::vector<EdgeLoad> EdgeFeed::list_loads() const {
+std::vector<AudienceStream> EdgeFeed::list_audience_streams(const Child& child, bool is_origin) {
+  float weight_sum = 0;
+  std::vector<AudienceStream> entries;
+  for (const Stream& stream : std::views::values(child.streams)) {
+    if (stream.weights[0] <= kIdleEdgeWeight) continue;
+    weight_sum += stream.weights[0];
+    const bool fits = stream.refusal.cause == RefusalCause::kNone;
+    if (!is_origin && (fits || stream.sent_layer_count > 0)) continue;
+    StreamStatus status =
+        fits ? stream.source_status : refuse_layers(stream.source_status, stream.sent_layer_count, stream.refusal);
+    const auto request_count =
+        std::ranges::count_if(stream.weights, [](float weight) { return weight > kIdleEdgeWeight; });
+    status.layers.resize(std::min<size_t>(status.layers.size(), request_count));
+    if (std::ranges::none_of(status.layers, is_refusal, &LayerStatus::state)) status.layers.clear();
+    entries.push_back({std::move(status), stream.weights[0]});
+  }
+  std::ranges::stable_sort(entries, std::greater(), &AudienceStream::share);
+  entries.resize(std::min(entries.size(), kMaxRankingLength));
+  for (AudienceStream& entry : entries) entry.share /= weight_sum;
+  return entries;
+}
+
+std::vector<EdgeLoad> EdgeFeed::list_loads(bool is_origin) const {
   // An edge that has just moved is still listed by its previous parent.
   std::map<std::string, EdgeLoad> loads;
   for (const auto& [peer, child] : children_) {
+    if (!is_fed(peer)) continue;
     for (const EdgeLoad& load : child.loads) {
-      if (is_fed(peer) && loads.size() < EdgeLoads::kMaxEdgeCount) loads.emplace(load.name, load);
+      if (loads.size() < EdgeLoads::kMaxEdgeCount) loads.emplace(load.name, load);
     }
+    const auto entry = loads.find(format_member_name(child.identity));
+    std::vector<AudienceStream> streams = list_audience_streams(child, is_origin);
+    if (entry != loads.end() && !streams.empty()) entry->second.streams = std::move(streams);
   }
   const auto values = std::views::values(loads);
   return {values.begin(), values.end()};

@@ -66,7 +66,7 @@ class EdgeFeed {
   // Without the layers that do not fit the way to their child, or that update_tracks has not yet examined.
   [[nodiscard]] StreamWeights sum_admitted_demand() const { return sum_weights(/*includes_refused=*/false); }
   // Of the fed children and the edges below them. At most EdgeLoads::kMaxEdgeCount.
-  [[nodiscard]] std::vector<EdgeLoad> list_loads() const;
+  [[nodiscard]] std::vector<EdgeLoad> list_loads(bool is_origin) const;
   [[nodiscard]] bool is_fed(PeerId peer) const;
   [[nodiscard]] bool is_sent(PeerId peer, TrackId track) const;
   [[nodiscard]] std::vector<TrackId> list_sent_tracks(PeerId peer) const;
@@ -105,6 +105,7 @@ class EdgeFeed {
   };
 
   [[nodiscard]] StreamWeights sum_weights(bool includes_refused) const;
+  [[nodiscard]] static std::vector<AudienceStream> list_audience_streams(const Child& child, bool is_origin);
   void release_streams(PeerId peer, Child& child);
   void admit_layers(TimePoint now);
   void set_sent_layer_count(TimePoint now, PeerId peer, const Child& child, Stream& stream, uint8_t layer_count);

@@ -31,7 +31,7 @@ class EdgeService : private FeedSource {
   void update_demand(TimePoint now);
   TimePoint update_edges(TimePoint now);
 
-  [[nodiscard]] std::vector<EdgeLoad> list_loads() const { return feed_.list_loads(); }
+  [[nodiscard]] std::vector<EdgeLoad> list_loads() const { return feed_.list_loads(/*is_origin=*/true); }
   [[nodiscard]] std::vector<EdgeReceiverStatus> list_receivers(
       const std::map<PeerId, std::set<DataTrackId>>& subscriptions) const;
 

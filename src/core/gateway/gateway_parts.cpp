@@ -131,6 +131,8 @@ GatewayStatus collect_status(TimePoint now, const GatewayContext& context, const
   status.remote_silence = parts.status_exchange.get_remote_silence(now);
   status.revocations = parts.revocations.get_status(status, parts.membership.get_directory());
   if (!context.is_serving()) return status;
+  status.has_track_source =
+      std::ranges::any_of(context.peers, [](const auto& peer) { return peer.second.identity.role == Role::kTrack; });
   status.edges = parts.edges.list_loads();
   status.edge_receivers = parts.edges.list_receivers(parts.data_tracks.get_subscribers());
   for (EdgeReceiverStatus& edge : status.edge_receivers) remove_unsent_tracks(edge.data_tracks, /*is_outside=*/true);

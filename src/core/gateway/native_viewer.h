@@ -24,6 +24,7 @@ struct NativeViewer {
   std::vector<StreamStatus> statuses;  // As last sent.
   BitRate last_hop_capacity;           // Which `statuses` assume.
   ViewerReport report;
+  bool has_report = false;
   UnprovableSites unprovable_sites;
   std::set<StreamId> hidden_streams;  // As in UnprovableSites. They bid like the last rank.
   uint64_t refusal_count = 0;

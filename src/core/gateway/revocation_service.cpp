@@ -76,6 +76,7 @@ std::vector<std::string> RevocationService::list_unconfirmed_local_members(const
 RevocationStatus RevocationService::get_status(const GatewayStatus& gateway, const SiteDirectory& directory) const {
   const RevocationSet& revocations = security_.get_revocations();
   RevocationStatus status{.list_version = revocations.get_lists().empty() ? 0 : revocations.get_lists()[0].version};
+  status.is_gateway_revoked = security_.is_revoked({security_.get_identity(), security_.get_serial()});
   if (revocations.get_serials().empty()) return status;
   std::vector<std::string>& names = status.unconfirmed_members;
   for (const SiteDirectory::Entry& entry : std::views::values(directory.get_entries())) {

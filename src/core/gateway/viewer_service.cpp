@@ -81,6 +81,7 @@ void ViewerService::receive_message(TimePoint now, PeerId peer, Topic topic, Byt
     if (report->sync_scope.value_or(context_.config.sync_scope) == SyncScope::kSpace)
       viewer.unprovable_sites.record_refusals(streams);
     viewer.report = std::move(*report);
+    viewer.has_report = true;
   }
 }
 
@@ -269,11 +270,11 @@ std::vector<ViewerStatus> ViewerService::get_statuses(
         statuses.emplace_back(ViewerStatus{.viewer_name = context_.peers.at(peer).identity.viewer_name,
                                            .address = path.address,
                                            .streams = viewer.statuses,
-                                           .quality = viewer.report.quality,
                                            .latency = viewer.report.latency,
                                            .capacity = path.capacity,
                                            .refusal_count = viewer.refusal_count,
                                            .is_paused = viewer.is_paused});
+    if (viewer.has_report) status.quality = viewer.report.quality;
     status.unsynchronized_streams = viewer.report.unsynchronized_streams;
     status.sync_scope = viewer.report.sync_scope.value_or(context_.config.sync_scope);
     status.is_outside = context_.access->is_outside(peer);

@@ -38,9 +38,11 @@ struct RevocationStatus {
   // Who has not confirmed every revocation that this gateway knows, as "site lon" or "camera nyc/3".
   std::vector<std::string> unconfirmed_members;
   uint32_t unconfirmed_member_count = 0;  // Includes those beyond kMaxNameCount.
+  bool is_gateway_revoked = false;        // The gateway's own credential.
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.list_version, self.unconfirmed_members, self.unconfirmed_member_count);
+    return std::tie(self.list_version, self.unconfirmed_members, self.unconfirmed_member_count,
+                    self.is_gateway_revoked);
   }
 };
 
@@ -86,7 +88,8 @@ struct ViewerStatus {
   SocketAddress address;
   uint64_t view_id = 0;
   std::vector<StreamStatus> streams;  // The ranking, best first.
-  float quality = 0;                  // As the viewer reports it; the SiteMeter averages it.
+  // As the viewer reports it; the SiteMeter averages it. Empty for one that sends no reports, such as a recorder.
+  std::optional<float> quality;
   Duration latency{};
   BitRate capacity;            // Of the last hop.
   uint64_t refusal_count = 0;  // Changes of a ranked stream to a refused state.
@@ -221,6 +224,8 @@ struct GatewayStatus {
   bool refuses_outside_viewers = false;  // AirSwitch withholds a source.
   std::vector<EdgeLoad> edges;           // Those below this gateway, by name.
   std::vector<EdgeReceiverStatus> edge_receivers;
+  std::vector<std::string> listed_edge_names;  // Metered: site.edges of the gateway's file.
+  bool has_track_source = false;               // A publisher of an audio or data track is connected.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.site_name, self.gateway_index, self.is_active, self.is_stopping, self.term,
@@ -231,7 +236,7 @@ struct GatewayStatus {
                     self.unknown_site_names, self.report_age, self.is_off_air, self.remote_silence, self.is_isolated,
                     self.isolation_duration, self.lost_viewer_names, self.host_load, self.on_air_count,
                     self.is_off_air_since_start, self.uplink_limit, self.refuses_outside_viewers, self.edges,
-                    self.edge_receivers);
+                    self.edge_receivers, self.listed_edge_names, self.has_track_source);
   }
 };
 

@@ -13,7 +13,15 @@ bool is_valid_stream_demand(const EdgeStreamDemand& demand) {
          std::ranges::all_of(demand.weights, [](float weight) { return weight > 0 && weight <= kMaxAudienceWeight; });
 }
 
+bool is_valid_audience_stream(const AudienceStream& stream) {
+  return stream.share >= 0 && stream.share <= 1 && stream.status.layers.size() <= kMaxLayerCount;
+}
+
 bool is_valid_load(const EdgeLoad& load) {
+  if (load.streams &&
+      (load.streams->size() > kMaxRankingLength || !std::ranges::all_of(*load.streams, is_valid_audience_stream))) {
+    return false;
+  }
   const std::string_view parent_member = std::string_view(load.parent_name).substr(load.parent_name.find(' ') + 1);
   const bool has_parent_role = load.parent_name.starts_with("gateway ") || load.parent_name.starts_with("edge ");
   return parse_stream_name(load.name) && has_parent_role && parse_stream_name(parent_member) && load.busy_share >= 0 &&

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/base/bytes.h"
+#include "core/wire/compact_codec.h"
 #include "core/wire/view_messages.h"
 
 namespace viewcast {
@@ -14,6 +15,8 @@ inline constexpr size_t kMaxEdgeDepth = 4;  // An edge below a gateway has the d
 inline constexpr size_t kMaxEdgeStreamCount = 1024;
 inline constexpr Duration kMaxAudienceDeadline = 10s;
 inline constexpr float kMaxAudienceWeight = 1e7;
+// Of a layer without a viewer. It is below the weight of one viewer's last rank.
+inline constexpr float kIdleEdgeWeight = 0.01F;
 
 // The longest silence of an edge toward another edge or a gateway, and between it and a viewer that has selected it.
 inline constexpr Duration kEdgeHeartbeatInterval = 80ms;
@@ -86,6 +89,14 @@ struct EdgeStatuses {
   static auto tie_fields(auto& self) { return std::tie(self.streams, self.site_names); }
 };
 
+// A stream that the viewers at and below an edge request.
+struct AudienceStream {
+  StreamStatus status;  // As the edge is told. It lists the requested layers, and only if one of them is refused.
+  float share = 0;      // Of the weights of all those viewers' rankings.
+
+  static auto tie_fields(auto& self) { return std::tie(self.status, self.share); }
+};
+
 // One edge's viewers, for the operator.
 struct EdgeLoad {
   std::string name;         // "SITE/INDEX".
@@ -95,10 +106,13 @@ struct EdgeLoad {
   uint32_t stalled_count = 0;  // Of viewer_count, those whose acknowledgement is overdue.
   BitRate egress_rate;         // To the viewers.
   float busy_share = 0;        // Of the edge's CPU time, from 0 to 1.
+  // The edge's parent adds the kMaxRankingLength streams with the highest shares. A parent that is an edge adds only
+  // those whose layer 0 it refuses itself.
+  TrailingOptional<std::vector<AudienceStream>> streams;
 
   static auto tie_fields(auto& self) {
     return std::tie(self.name, self.parent_name, self.viewer_count, self.limited_count, self.stalled_count,
-                    self.egress_rate, self.busy_share);
+                    self.egress_rate, self.busy_share, self.streams);
   }
 };
 

@@ -44,6 +44,9 @@ struct GatewayFile {
   std::filesystem::path state_directory;  // May be empty; see get_state_path.
   // The layout as the file states it, if its cameras are relative to the stage. gateway.layout is then derived from it.
   std::optional<SiteLayout> stage_relative_layout;
+  // The status reports a problem for each of these that does not run.
+  uint16_t camera_count = 0;            // The cameras 0 to camera_count - 1.
+  std::vector<std::string> edge_names;  // As "SITE/INDEX": the edges that this site may feed.
 };
 
 // Where the gateway that runs `file`, loaded from `file_path`, stores its state of the kind `extension`. The directory

@@ -58,7 +58,11 @@ GatewayFile parse_gateway_file(std::string_view text, const std::filesystem::pat
   check_version(document);
   document.check_table({"version", "gateway", "site", "space", "peers", "cameras", "http", "time"});
   GatewayFile file;
-  read_site(document.get_field("site"), {}, file);
+  read_site(document.get_field("site"), {"edges"}, file);
+  for (const TomlField& element : read_optional_array(document.get_field("site"), "edges", kMaxListLength)) {
+    if (!parse_stream_name(file.edge_names.emplace_back(element.read_string())))
+      element.reject_value("expected SITE/INDEX");
+  }
   read_gateway(document.get_field("gateway"), context, file);
   if (const auto table = document.find_field("space")) read_space(*table, file.gateway);
   const std::optional<TomlField> time_table = document.find_field("time");

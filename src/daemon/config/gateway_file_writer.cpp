@@ -28,6 +28,8 @@ void append_site(std::string& text, const GatewayFile& file) {
   if (config.uplink_limit) append_field(text, "uplink_limit_mbps", config.uplink_limit->to_mbps());
   text += fmt::format("starts_off_air = {}\n", config.starts_off_air);
   append_field(text, "local_networks", config.local_networks);
+  if (file.camera_count > 0) append_field(text, "camera_count", file.camera_count);
+  append_field(text, "edges", file.edge_names);
   if (file.dscp != 0) append_field(text, "dscp", int{file.dscp});
   append_field(text, "stage", config.layout.stage);
   if (const float yaw = config.layout.stage_yaw_radians; yaw != 0) append_field(text, "stage_yaw_deg", to_degrees(yaw));

@@ -28,6 +28,7 @@ class ConfigFollower {
   bool wait_for_changes(TimePoint now, Duration timeout);
 
   [[nodiscard]] const GatewayConfig& get_config() const { return config_; }
+  [[nodiscard]] const GatewayFile& get_file() const { return file_; }
   // The result of each reload, and each address problem when it begins.
   std::vector<std::string> take_log_lines() { return std::exchange(log_lines_, {}); }
 

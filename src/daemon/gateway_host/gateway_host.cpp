@@ -203,7 +203,7 @@ class HostedGateway final : public Endpoint {
   AirEndpoint air_endpoint_{gateway_, air_file_, host_};
   GatewayWebService* web_service_ = nullptr;
   StatusLog status_log_;
-  StatusRecorder status_recorder_{gateway_, host_};
+  StatusRecorder status_recorder_{gateway_, host_, follower_.get_file()};
   AirState logged_air_state_;
   uint64_t logged_revocation_version_ = 0;
   TimePoint start_time_;

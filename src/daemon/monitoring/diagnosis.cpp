@@ -35,8 +35,9 @@ std::vector<Problem> diagnose_absent_sites(const GatewayStatus& own, const std::
     Problem& problem = problems.emplace_back(Problem{kind, severity, name, "", std::move(description), remedy});
     problem.evidence = Evidence::kOutage;
     // The lost streams are those between the site and the rest of the space.
-    problem.cost =
-        measure_cost(gateways, [&, site = make_site_id(name)](const GatewayStatus& gateway, StreamId stream) {
+    problem.cost = measure_cost(
+        gateways,
+        [&, site = make_site_id(name)](const GatewayStatus& gateway, const ViewerStatus& /*viewer*/, StreamId stream) {
           return (stream.site == site) != (gateway.site_name == name);
         });
   };
@@ -79,7 +80,7 @@ StreamFilter select_stopped_streams(const GatewayStatus& own, const std::set<std
       if (!camera.is_publishing) streams.insert({make_site_id(gateway->site_name), camera.camera_index});
     }
   }
-  return [sites, streams](const GatewayStatus& /*viewer_gateway*/, StreamId stream) {
+  return [sites, streams](const GatewayStatus& /*viewer_gateway*/, const ViewerStatus& /*viewer*/, StreamId stream) {
     return sites.contains(stream.site) || streams.contains(stream);
   };
 }
@@ -116,6 +117,13 @@ std::vector<Problem> merge_duplicates(std::vector<Problem> problems) {
 }  // namespace
 
 std::vector<Problem> diagnose_space(const SpaceStatus& status, const std::set<StreamId>& recently_stopped_streams) {
+  // Every member refuses such a gateway, so all of them would seem to be down.
+  if (status.gateway.revocations.is_gateway_revoked) {
+    const std::string subject = fmt::format("gateway {}", status.gateway.gateway_index);
+    return {{"gateway_revoked", Severity::kCritical, status.gateway.site_name, subject,
+             "the credential of " + subject + " is revoked, so it knows nothing of the space",
+             "Stop that gateway, or install its new bundle with --restart."}};
+  }
   if (!status.active_index) {
     return {{"no_active_gateway", Severity::kCritical, status.gateway.site_name, "",
              fmt::format("gateway {} is a standby, and no active gateway reports to it", status.gateway.gateway_index),

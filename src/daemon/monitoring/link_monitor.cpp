@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <functional>
 #include <utility>
 
 #include "daemon/monitoring/problem_tracker.h"
@@ -19,6 +20,11 @@ constexpr Duration kFailedLinkTimeout = 1h;
 // kUplinkFaultTimeout.
 constexpr Duration kEstimateDelay = 3s;
 constexpr Duration kUplinkFaultTimeout = 30s;
+constexpr Duration kFullDownlinkTimeout = 10s;
+// Of the estimate at which a downlink was found full. More flowing streams show that it has recovered. If they and a
+// refused one take less, the downlink does not explain that refusal.
+constexpr double kMaxFullDownlinkShare = 1.25;
+constexpr double kMinFullDownlinkShare = 0.5;
 
 bool has_competing_traffic(const GatewayStatus& sender, const LinkStatus& link, const GatewayStatus* receiver) {
   return link.condition.competing_delay > 0us || sender.uplink_condition.competing_delay > 0us ||
@@ -28,6 +34,19 @@ bool has_competing_traffic(const GatewayStatus& sender, const LinkStatus& link, 
 bool has_link_to(const GatewayStatus& gateway, const std::string& site_name) {
   return std::ranges::any_of(gateway.sites,
                              [&](const SiteStatus& site) { return site.link && site.site_name == site_name; });
+}
+
+// Calls `visitor` with the detail of each stream and layer that the viewers and edges of `gateway` request, and its
+// rate.
+void visit_refusals(GatewayStatus& gateway, const std::function<void(RefusalDetail&, BitRate)>& visitor) {
+  const auto visit_stream = [&](StreamStatus& stream) {
+    visitor(stream.detail, stream.layers.empty() ? BitRate() : stream.layers.front().descriptor.rate);
+    for (LayerStatus& layer : stream.layers) visitor(layer.detail, layer.descriptor.rate);
+  };
+  for (ViewerStatus& viewer : gateway.viewers) std::ranges::for_each(viewer.streams, visit_stream);
+  for (EdgeLoad& edge : gateway.edges) {
+    if (edge.streams) std::ranges::for_each(*edge.streams, visit_stream, &AudienceStream::status);
+  }
 }
 
 }  // namespace
@@ -100,12 +119,34 @@ void LinkMonitor::attribute_faults_to_uplinks(SpaceStatus& status) const {
       const BitRate other_rate = usage.get_uplink_rate() - usage.get_link_rate(site.site);
       gateway.uplink_capacity = std::min(gateway.uplink_capacity, site.link->capacity + other_rate);
     }
-    for (ViewerStatus& viewer : gateway.viewers) {
-      for (StreamStatus& stream : viewer.streams) {
-        correct_detail(stream.detail);
-        for (LayerStatus& layer : stream.layers) correct_detail(layer.detail);
-      }
-    }
+    visit_refusals(gateway, [&](RefusalDetail& detail, BitRate /*rate*/) { correct_detail(detail); });
+  };
+  correct_report(status.gateway);
+  std::ranges::for_each(status.remote_gateways, correct_report);
+}
+
+void LinkMonitor::attribute_refusals_to_downlinks(SpaceStatus& status) {
+  std::erase_if(full_downlinks_,
+                [&](const auto& entry) { return status.time > entry.second.refusal_time + kFullDownlinkTimeout; });
+  const auto correct_report = [&](GatewayStatus& gateway) {
+    const SiteId site = make_site_id(gateway.site_name);
+    visit_refusals(gateway, [&](RefusalDetail& detail, BitRate /*rate*/) {
+      if (detail.cause == RefusalCause::kDownlinkFull && detail.site == site)
+        full_downlinks_[site] = {detail.capacity, status.time};
+    });
+    const auto entry = full_downlinks_.find(site);
+    if (entry == full_downlinks_.end()) return;
+    FullDownlink& downlink = entry->second;
+    const BitRate used_rate = SiteUsage(gateway).get_downlink_rate();
+    if (used_rate > downlink.capacity * kMaxFullDownlinkShare) return;
+    visit_refusals(gateway, [&](RefusalDetail& detail, BitRate rate) {
+      if (detail.cause != RefusalCause::kLinkFull || detail.peer_site != site) return;
+      if (used_rate + rate < downlink.capacity * kMinFullDownlinkShare) return;
+      detail.cause = RefusalCause::kDownlinkFull;
+      detail.site = std::exchange(detail.peer_site, SiteId::kNone);
+      downlink.refusal_time = status.time;
+      gateway.downlink_capacity = std::min(gateway.downlink_capacity, downlink.capacity);
+    });
   };
   correct_report(status.gateway);
   std::ranges::for_each(status.remote_gateways, correct_report);

@@ -140,8 +140,10 @@ void add_camera_metrics(MetricSet& metrics, const CameraStatus& camera) {
 // Sessions may share a viewer name, as browsers do, and a series must be unique; `session` numbers them from 0.
 void add_viewer_metrics(MetricSet& metrics, const ViewerStatus& viewer, size_t session_index) {
   const Labels labels = {{"viewer", viewer.viewer_name}, {"session", std::to_string(session_index)}};
-  metrics.add_sample("viewer_quality_ratio", "The share of the ranking's weight delivered.", viewer.quality, labels);
-  metrics.add_sample("viewer_latency_seconds", "From capture to delivery.", to_seconds(viewer.latency), labels);
+  if (viewer.quality) {
+    metrics.add_sample("viewer_quality_ratio", "The share of the ranking's weight delivered.", *viewer.quality, labels);
+    metrics.add_sample("viewer_latency_seconds", "From capture to delivery.", to_seconds(viewer.latency), labels);
+  }
   metrics.add_sample("viewer_refusals_total", "Changes of a ranked stream to refused.", viewer.refusal_count, labels);
 }
 

@@ -35,10 +35,11 @@ struct ProblemCost {
   // The sites of those viewers. A sibling's history omits them, to limit its size in a large space.
   std::set<std::string> viewer_site_names;
 
-  void add_viewer(const std::string& site_name, float lost_share) {
-    ++viewer_count;
+  // Each of `count` viewers loses lost_share on average.
+  void add_viewer(const std::string& site_name, float lost_share, uint32_t count = 1) {
+    viewer_count += count;
     viewer_site_names.insert(site_name);
-    lost_share_sum += std::min(lost_share, 1.0F);
+    lost_share_sum += static_cast<float>(count) * std::min(lost_share, 1.0F);
   }
 
   static auto tie_fields(auto& self) { return std::tie(self.viewer_count, self.lost_share_sum); }

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kMinClearDelay = 3s;
 constexpr size_t kMinRecurringCount = 3;
+constexpr size_t kMaxDescriptionCount = 90;
 
 // The longest gap after which another appearance is a recurrence.
 Duration get_recurrence_limit(Evidence evidence) {
@@ -19,8 +20,8 @@ Duration get_recurrence_limit(Evidence evidence) {
 
 Problem ProblemTracker::Entry::make_event() const {
   Problem event = problem;
-  event.description = peak.description;
-  event.cost = peak.cost;
+  event.description = descriptions.front();
+  event.cost = peak_cost;
   return event;
 }
 
@@ -54,7 +55,15 @@ void ProblemTracker::record_observation(TimePoint now, Problem problem, Duration
                           (problem.severity == Severity::kCritical || now - max_report_age > entry.appearance_time);
   if (is_lasting && !entry.is_confirmed) problem.start_time = entry.appearance_time;
   entry.is_confirmed |= is_lasting || problem.is_recurring || problem.evidence == Evidence::kSetting;
-  if (is_start || problem.cost.lost_share_sum >= entry.peak.cost.lost_share_sum) entry.peak = problem;
+  if (is_start || problem.cost.lost_share_sum >= entry.peak_cost.lost_share_sum) entry.peak_cost = problem.cost;
+  if (is_start) {
+    entry.descriptions.clear();
+    entry.observation_count = 0;
+  }
+  entry.descriptions.push_back(problem.description);
+  ++entry.observation_count;
+  if (entry.descriptions.size() > std::min((entry.observation_count / 2) + 1, kMaxDescriptionCount))
+    entry.descriptions.pop_front();
   entry.observation_time = now;
   entry.problem = std::move(problem);
 }
@@ -94,7 +103,8 @@ void ProblemTracker::load_events(TimePoint now, std::vector<Problem> events) {
       add_event(std::move(event));
     } else {
       entries_[{event.get_key(), event.severity}] = {.problem = event,
-                                                     .peak = event,
+                                                     .peak_cost = event.cost,
+                                                     .descriptions = {event.description},
                                                      .observation_time = now,
                                                      .appearance_count = event.is_recurring ? kMinRecurringCount : 1,
                                                      .is_confirmed = true};

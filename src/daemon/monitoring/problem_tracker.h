@@ -5,6 +5,7 @@
 // does not end it, and a recurring problem ends only after twice its longest gap.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <vector>
@@ -34,14 +35,17 @@ class ProblemTracker {
   [[nodiscard]] std::vector<Problem> list_problems() const;
   // The confirmed problems that the last call of record_problems observed.
   [[nodiscard]] std::vector<Problem> list_observed_problems() const;
-  // The current problems and the log, newest first. Each is described as it was at its highest cost.
+  // The current problems and the log, newest first. Each has its highest cost, and the description of the middle of
+  // its duration, because the first and last observations show the figures of a transition.
   [[nodiscard]] std::vector<Problem> list_events() const;
 
  private:
   // It outlives its problem for as long as another appearance would count as a recurrence.
   struct Entry {
     Problem problem;
-    Problem peak;  // The latest of the observations with the highest cost.
+    ProblemCost peak_cost;
+    std::deque<std::string> descriptions;  // Of the newer half of its observations, up to a limit. Never empty.
+    size_t observation_count = 0;
     TimePoint appearance_time;
     TimePoint observation_time;
     size_t appearance_count = 0;

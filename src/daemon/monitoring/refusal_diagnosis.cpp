@@ -23,6 +23,7 @@ struct ViewerRefusal {
   TrackDescriptor descriptor;
   RefusalDetail detail;
   float lost_share = 0;
+  uint32_t viewer_count = 1;  // More for an audience.
 };
 
 struct LineUsage {
@@ -58,18 +59,24 @@ double get_fitting_size(const ViewerRefusal& refusal) {
          (refusal.descriptor.burst_size - detail.capacity.get_byte_count(detail.delay - detail.delay_limit));
 }
 
+size_t count_links(const GatewayStatus& gateway) {
+  return std::ranges::count_if(gateway.sites, [](const SiteStatus& site) { return site.link.has_value(); });
+}
+
 class RefusalDiagnosis {
  public:
   RefusalDiagnosis(const std::vector<const GatewayStatus*>& gateways, const SiteNames& names)
       : gateways_(gateways), names_(names) {}
 
-  void add_stream(const GatewayStatus& gateway, const ViewerStatus& viewer, size_t index) {
+  void add_stream(const GatewayStatus& gateway, const ViewerStatus& viewer, size_t index, float stream_share,
+                  uint32_t viewer_count) {
     const auto layers = get_requested_layers(viewer, index);
     const auto layer = std::ranges::find_if(layers, is_refusal, &LayerStatus::state);
     ViewerRefusal refusal{.gateway = &gateway,
                           .viewer = &viewer,
                           .track = make_track_id(viewer.streams[index].stream, 0),
-                          .lost_share = get_stream_share(viewer, index)};
+                          .lost_share = stream_share,
+                          .viewer_count = viewer_count};
     if (layer != layers.end()) {
       refusal.track.layer = static_cast<uint8_t>(layer - layers.begin());
       refusal.descriptor = layer->descriptor;
@@ -92,8 +99,10 @@ class RefusalDiagnosis {
       problem.description =
           fmt::format("{}; {} {}", describe_cause(group.example), format_count(group.streams.size(), "stream"),
                       problem.severity == Severity::kNotice ? "at a lower resolution" : "refused");
-      for (const auto& [viewer, lost_share] : group.lost_shares)
-        problem.cost.add_viewer(viewer.first->site_name, lost_share);
+      for (const auto& [key, lost_share] : group.lost_shares) {
+        const auto& [gateway, viewer, viewer_count] = key;
+        problem.cost.add_viewer(gateway->site_name, lost_share, viewer_count);
+      }
     }
     return problems;
   }
@@ -104,10 +113,11 @@ class RefusalDiagnosis {
     Problem problem;
     ViewerRefusal example;
     std::set<StreamId> streams;
-    std::map<std::pair<const GatewayStatus*, const ViewerStatus*>, float> lost_shares;
+    std::map<std::tuple<const GatewayStatus*, const ViewerStatus*, uint32_t>, float> lost_shares;
   };
 
   [[nodiscard]] const char* get_uplink_remedy(SiteId site) const {
+    if (names_.is_edge_site(site)) return "Check that edge's line and its uplink_mbps, or add an edge.";
     const bool is_limited = std::ranges::any_of(gateways_, [site](const GatewayStatus* gateway) {
       return make_site_id(gateway->site_name) == site &&
              is_at_uplink_limit(gateway->uplink_capacity, gateway->uplink_limit);
@@ -132,7 +142,7 @@ class RefusalDiagnosis {
     if (is_slow_transfer(refusal.detail) && get_fitting_size(refusal) < get_fitting_size(group.example))
       group.example = refusal;
     group.streams.insert(refusal.track.get_stream());
-    group.lost_shares[{refusal.gateway, refusal.viewer}] += refusal.lost_share;
+    group.lost_shares[{refusal.gateway, refusal.viewer, refusal.viewer_count}] += refusal.lost_share;
   }
 
   [[nodiscard]] Problem identify_problem(const ViewerRefusal& refusal, Severity severity) const {
@@ -167,7 +177,10 @@ class RefusalDiagnosis {
         return make_problem("downlink_full", "downlink",
                             "Stop other downloads there, view fewer streams, or buy a faster downlink.");
       case RefusalCause::kLinkFull:
-        return make_problem("link_full", link, "Lower the cameras' rates, or add a relay that both sites reach.");
+        return make_problem("link_full", link,
+                            names_.is_edge_site(detail.peer_site)
+                                ? "Check the line to that edge, or lower the cameras' rates."
+                                : "Lower the cameras' rates, or add a relay that both sites reach.");
       case RefusalCause::kLastHopFull:
         return make_problem("last_hop_full", "viewer " + refusal.viewer->viewer_name,
                             "Connect the viewer by cable or faster Wi-Fi, or let it rank fewer streams.");
@@ -213,7 +226,7 @@ class RefusalDiagnosis {
     switch (detail.cause) {
       case RefusalCause::kLastHopFull:
         return describe_full_line(
-            {"the last hop to viewer " + refusal.viewer->viewer_name,
+            {"the last hop to viewer " + format_viewer_name(*refusal.gateway, *refusal.viewer),
              SiteUsage(*refusal.gateway).get_last_hop_rate(*refusal.viewer), refusal.viewer->capacity},
             refusal.descriptor.rate);
       case RefusalCause::kPhaseGap:
@@ -255,8 +268,12 @@ class RefusalDiagnosis {
     if (detail.cause != RefusalCause::kLinkFull || peer == gateway.sites.end()) return std::nullopt;
     const std::optional<LinkStatus>& link = peer->link;
     if (!link) return std::nullopt;
-    return LineUsage{fmt::format("the link from {} to {}", gateway.site_name, peer->site_name),
-                     usage.get_link_rate(detail.peer_site), link->capacity};
+    std::string name = fmt::format("the link from {} to {}", gateway.site_name, peer->site_name);
+    // The measurements cannot tell a site's only link from its own line.
+    if (count_links(gateway) == 1) name += " or the uplink of " + gateway.site_name;
+    const auto receiver = std::ranges::find(gateways_, peer->site_name, &GatewayStatus::site_name);
+    if (receiver != gateways_.end() && count_links(**receiver) == 1) name += " or the downlink of " + peer->site_name;
+    return LineUsage{std::move(name), usage.get_link_rate(detail.peer_site), link->capacity};
   }
 
   const std::vector<const GatewayStatus*>& gateways_;
@@ -269,10 +286,22 @@ class RefusalDiagnosis {
 std::vector<Problem> diagnose_refusals(const std::vector<const GatewayStatus*>& gateways, const SiteNames& names,
                                        const StreamFilter& is_explained) {
   RefusalDiagnosis diagnosis(gateways, names);
+  std::map<const GatewayStatus*, std::vector<Audience>> audiences;  // `diagnosis` points into them.
   for (const GatewayStatus* gateway : gateways) {
     for (const ViewerStatus& viewer : gateway->viewers) {
       for (size_t index = 0; !viewer.is_paused && index < viewer.streams.size(); ++index) {
-        if (!is_explained(*gateway, viewer.streams[index].stream)) diagnosis.add_stream(*gateway, viewer, index);
+        if (!is_explained(*gateway, viewer, viewer.streams[index].stream))
+          diagnosis.add_stream(*gateway, viewer, index, get_stream_share(viewer, index), 1);
+      }
+    }
+    audiences[gateway] = list_audiences(*gateway);
+    for (const auto& [viewer, shares, spectator_count] : audiences[gateway]) {
+      for (size_t index = 0; index < shares.size(); ++index) {
+        const StreamStatus& stream = viewer.streams[index];
+        // Any spectator can request a stream that does not exist, and the operator cannot correct that.
+        if (!names.contains(stream.stream.site) || stream.detail.cause == RefusalCause::kCameraOffline) continue;
+        if (!is_explained(*gateway, viewer, stream.stream))
+          diagnosis.add_stream(*gateway, viewer, index, shares[index], spectator_count);
       }
     }
   }

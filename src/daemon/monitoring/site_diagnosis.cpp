@@ -1,4 +1,4 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <cctype>
@@ -129,12 +129,16 @@ class SiteDiagnosis {
   // Without camera_index, for the whole site.
   void add_off_air(std::optional<uint16_t> camera_index, uint64_t on_air_count) {
     Problem& problem = add_off_air_notice(camera_index ? fmt::format("camera {}", *camera_index) : "", on_air_count);
-    problem.cost = measure_cost(gateways_, [&](const GatewayStatus& viewer_gateway, StreamId stream) {
-      return &viewer_gateway != &gateway_ && stream == StreamId{site_, camera_index.value_or(stream.camera_index)};
-    });
+    problem.cost =
+        measure_cost(gateways_, [&](const GatewayStatus& viewer_gateway, const ViewerStatus& viewer, StreamId stream) {
+          return (&viewer_gateway != &gateway_ || viewer.is_outside) &&
+                 stream == StreamId{site_, camera_index.value_or(stream.camera_index)};
+        });
   }
 
   void check_air_state() {
+    // Every site starts off the air, but a relay has nothing to withhold.
+    if (gateway_.is_off_air_since_start && gateway_.cameras.empty() && !gateway_.has_track_source) return;
     if (gateway_.is_off_air && std::ranges::all_of(gateway_.cameras, &CameraStatus::is_off_air)) {
       // A camera's count includes the returns of the whole site, unless the camera stayed off meanwhile.
       uint64_t on_air_count = gateway_.on_air_count;
@@ -160,8 +164,8 @@ class SiteDiagnosis {
             100 * load.cpu_share, load.timer_delay / 1ms, load.socket_drop_count, SiteMeter::kWindow / 1s),
         "Stop other programs on that machine, give it a faster core, or lower the cameras' rates.");
     for (const ViewerStatus& viewer : gateway_.viewers) {
-      if (is_viewing(viewer) && viewer.quality < 1 - kMaxLostShare)
-        problem.cost.add_viewer(gateway_.site_name, 1 - viewer.quality);
+      if (is_viewing(viewer) && viewer.quality && *viewer.quality < 1 - kMaxLostShare)
+        problem.cost.add_viewer(gateway_.site_name, 1 - *viewer.quality);
     }
   }
 
@@ -268,10 +272,14 @@ class SiteDiagnosis {
     check_line(subject, link.condition);
     if (link.condition.competing_delay > 0us || gateway_.uplink_condition.competing_delay > 0us) return;
     if (is_overloaded(gateway_.host_load)) return;
-    if (link.loss_ratio < kMaxLossRatio && link.queue_delay < kMaxQueueDelay) return;
+    std::vector<std::string> symptoms;
+    if (link.loss_ratio >= kMaxLossRatio)
+      symptoms.push_back(fmt::format("loses {:.1f}% of its packets", 100 * link.loss_ratio));
+    if (link.queue_delay >= kMaxQueueDelay)
+      symptoms.push_back(fmt::format("queues its packets for {} ms", link.queue_delay / 1ms));
+    if (symptoms.empty()) return;
     add_problem("link_degraded", Severity::kNotice, subject,
-                fmt::format("the {} loses {:.1f}% of its packets and queues them for {} ms", subject,
-                            100 * link.loss_ratio, link.queue_delay / 1ms),
+                fmt::format("the {} {}", subject, fmt::join(symptoms, " and ")),
                 "If viewers lose frames, look for other traffic on both sites' lines, and tell the providers.");
   }
 
@@ -298,9 +306,9 @@ class SiteDiagnosis {
       problem.is_logged = gateway_.uptime > kCameraStartTimeout;
     }
     if (!camera.is_publishing) {
-      problems_.back().cost = measure_cost(gateways_, [&](const GatewayStatus& /*viewer_gateway*/, StreamId stream) {
-        return stream == StreamId{site_, camera.camera_index};
-      });
+      problems_.back().cost =
+          measure_cost(gateways_, [&](const GatewayStatus& /*viewer_gateway*/, const ViewerStatus& /*viewer*/,
+                                      StreamId stream) { return stream == StreamId{site_, camera.camera_index}; });
     }
     if (!camera.is_off_grid) return;
     const bool is_slow_sensor = camera.sensor_period_s > 0 && std::round(1 / camera.sensor_period_s) < 30;
@@ -355,8 +363,10 @@ class SiteDiagnosis {
     const std::string subject = "viewer " + viewer.viewer_name;
     add_problem(
         "viewer_losing_frames", Severity::kWarning, subject,
-        fmt::format("{} loses frames of granted streams: its quality is {:.2f}, and it is sent {:.1f} of {:.1f} Mbps",
-                    subject, viewer.quality, usage_.get_last_hop_rate(viewer).to_mbps(), viewer.capacity.to_mbps()),
+        fmt::format(
+            "viewer {} loses frames of granted streams: its quality is {:.2f}, and it is sent {:.1f} of {:.1f} Mbps",
+            format_viewer_name(gateway_, viewer), viewer.quality.value_or(0),
+            usage_.get_last_hop_rate(viewer).to_mbps(), viewer.capacity.to_mbps()),
         "Unless another problem explains it, check the viewer's Wi-Fi or cable, and the CPU load of viewer and "
         "gateways.")
         .cost.add_viewer(gateway_.site_name, viewer.lost_share);

@@ -57,7 +57,7 @@ void SiteMeter::record_viewers(TimePoint now, const std::vector<ViewerStatus>& v
     viewers_.insert(previous_viewers.extract(key));
     Viewer& viewer = viewers_[key];
     viewer.is_paused = status.is_paused;
-    if (is_viewing(status)) {
+    if (is_viewing(status) && status.quality) {
       if (viewer.samples.empty()) viewer.start_time = now;
       const float granted_quality = get_granted_quality(status);
       float expected_quality = granted_quality;
@@ -65,7 +65,7 @@ void SiteMeter::record_viewers(TimePoint now, const std::vector<ViewerStatus>& v
         if (sample.time >= now - kMaxJoinDuration)
           expected_quality = std::min(expected_quality, sample.granted_quality);
       }
-      add_to_window(viewer.samples, {now, std::clamp(status.quality, 0.0F, 1.0F), granted_quality, expected_quality});
+      add_to_window(viewer.samples, {now, std::clamp(*status.quality, 0.0F, 1.0F), granted_quality, expected_quality});
     } else {
       viewer.samples.clear();
     }

@@ -13,6 +13,7 @@ namespace {
 
 // A site that was stopped and has not returned by then counts as closed.
 constexpr Duration kStoppedSiteTimeout = 1h;
+constexpr Duration kMaxStatusGap = 1s + ProblemTracker::kConfirmationDelay;
 
 SiteSample sample_site(const GatewayStatus& gateway) {
   SiteSample sample{.uplink_rate = SiteUsage(gateway).get_uplink_rate(), .uplink_capacity = gateway.uplink_capacity};
@@ -48,6 +49,30 @@ bool has_isolation(const std::vector<Problem>& problems) {
   return std::ranges::count(problems, "site_isolated", &Problem::kind) > 0;
 }
 
+bool is_full_line_warning(const Problem& problem) {
+  constexpr std::array kKinds{"uplink_full", "downlink_full", "link_full"};
+  return problem.severity == Severity::kWarning && std::ranges::count(kKinds, problem.kind) > 0;
+}
+
+// The line that a refusal names can change faster than a problem is confirmed. The confirmed line then stays in
+// `problems`, because its viewers still lack streams.
+void add_superseded_lines(const ProblemTracker& tracker, std::vector<Problem>& problems) {
+  const std::vector<Problem> confirmed_problems = tracker.list_problems();
+  std::set<std::string> viewer_site_names;
+  for (const Problem& problem : problems) {
+    if (is_full_line_warning(problem) &&
+        std::ranges::count(confirmed_problems, problem.get_key(), &Problem::get_key) == 0)
+      viewer_site_names.insert(problem.cost.viewer_site_names.begin(), problem.cost.viewer_site_names.end());
+  }
+  const auto lacks_streams = [&](const std::string& site_name) { return viewer_site_names.contains(site_name); };
+  for (const Problem& line : tracker.list_observed_problems()) {
+    if (is_full_line_warning(line) && std::ranges::any_of(line.cost.viewer_site_names, lacks_streams) &&
+        std::ranges::count(problems, line.get_key(), &Problem::get_key) == 0) {
+      problems.push_back(line);
+    }
+  }
+}
+
 }  // namespace
 
 void SpaceMonitor::record_status(SpaceStatus status) {
@@ -59,14 +84,18 @@ void SpaceMonitor::record_status(SpaceStatus status) {
       mark_outages(status, status.time - max_report_age - ProblemTracker::kConfirmationDelay);
   auto [problems, link_events] = link_monitor_.record_status(status);
   link_monitor_.attribute_faults_to_uplinks(status);
+  link_monitor_.attribute_refusals_to_downlinks(status);
   for (Problem& event : link_events) tracker_.add_event(std::move(event));
+  std::ranges::move(edge_monitor_.record_status(status), std::back_inserter(problems));
   std::ranges::move(diagnose_space(status, stopped_streams), std::back_inserter(problems));
   remove_isolation_symptoms(status, problems);
+  add_superseded_lines(tracker_, problems);
   if (status.active_index) remove_closed_sites(status.time, problems);
   const bool was_isolated = has_isolation(list_problems());
   tracker_.record_problems(status.time, std::move(problems), max_report_age);
   // A site that is still absent when the isolation ends has been so for longer than kConfirmationDelay.
   if (was_isolated && !has_isolation(list_problems())) tracker_.confirm_observations("site_down");
+  record_own_outage(status);
   record_takeovers(status);
   record_samples(status);
 }
@@ -119,6 +148,19 @@ void SpaceMonitor::remove_closed_sites(TimePoint now, std::vector<Problem>& prob
     stop_times_[problem.site_name] = stop_time;
     return now > stop_time + kStoppedSiteTimeout;
   });
+}
+
+// A gateway that hangs or is suspended yields no status, so it sees its outage only afterwards, as a gap.
+void SpaceMonitor::record_own_outage(const SpaceStatus& status) {
+  const TimePoint previous_time = std::exchange(status_time_, status.time);
+  if (status.time - kMaxStatusGap <= previous_time) return;
+  const std::string subject = fmt::format("gateway {}", status.gateway.gateway_index);
+  tracker_.add_event({.kind = "gateway_down",
+                      .site_name = status.gateway.site_name,
+                      .subject = subject,
+                      .description = subject + " does not respond, because it hangs or is suspended",
+                      .start_time = previous_time,
+                      .end_time = status.time});
 }
 
 void SpaceMonitor::record_takeovers(const SpaceStatus& status) {

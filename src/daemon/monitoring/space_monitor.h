@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/gateway/status_exchange.h"
+#include "daemon/monitoring/edge_monitor.h"
 #include "daemon/monitoring/link_monitor.h"
 #include "daemon/monitoring/outage_reader.h"
 #include "daemon/monitoring/problem_tracker.h"
@@ -67,6 +68,7 @@ class SpaceMonitor {
   // Returns the streams whose cameras have stopped at some time since start_time.
   std::set<StreamId> mark_outages(SpaceStatus& status, TimePoint start_time);
   void remove_isolation_symptoms(const SpaceStatus& status, std::vector<Problem>& problems);
+  void record_own_outage(const SpaceStatus& status);
   void record_takeovers(const SpaceStatus& status);
   void record_samples(const SpaceStatus& status);
   void remove_closed_sites(TimePoint now, std::vector<Problem>& problems);
@@ -78,6 +80,8 @@ class SpaceMonitor {
   std::map<std::string, std::vector<SiteSample>> interval_samples_;  // Since history_.sample_time.
   std::map<std::string, OutageReader> outage_readers_;
   LinkMonitor link_monitor_;
+  EdgeMonitor edge_monitor_;
+  TimePoint status_time_ = kNever;           // Of the previous status.
   TimePoint isolation_time_ = kDistantPast;  // When the own site was last cut off.
 };
 

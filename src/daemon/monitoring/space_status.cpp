@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "daemon/monitoring/view_shares.h"
+#include "platform/runtime/address_text.h"
 
 namespace viewcast {
 namespace {
@@ -22,6 +23,7 @@ void adopt_site_figures(GatewayStatus& standby, GatewayStatus active) {
   standby.tree_nodes = std::move(active.tree_nodes);
   standby.viewers = std::move(active.viewers);
   standby.edges = std::move(active.edges);
+  standby.has_track_source = active.has_track_source;
   standby.edge_receivers = std::move(active.edge_receivers);
   // A standby learns of an air command before its confirmation, and the report may be seconds older.
   for (CameraStatus& camera : active.cameras) {
@@ -107,11 +109,17 @@ std::optional<float> get_site_quality(const GatewayStatus& gateway) {
   float quality_sum = 0;
   float viewer_count = 0;
   for (const ViewerStatus& viewer : gateway.viewers) {
-    if (!is_viewing(viewer)) continue;
-    quality_sum += std::clamp(viewer.quality, 0.0F, 1.0F);
+    if (!is_viewing(viewer) || !viewer.quality) continue;
+    quality_sum += std::clamp(*viewer.quality, 0.0F, 1.0F);
     ++viewer_count;
   }
   return viewer_count > 0 ? std::optional(quality_sum / viewer_count) : std::nullopt;
+}
+
+std::string format_viewer_name(const GatewayStatus& gateway, const ViewerStatus& viewer) {
+  if (std::ranges::count(gateway.viewers, viewer.viewer_name, &ViewerStatus::viewer_name) <= 1)
+    return viewer.viewer_name;
+  return fmt::format("{} ({})", viewer.viewer_name, format_socket_address(viewer.address));
 }
 
 std::string format_count(size_t count, const char* noun) {
@@ -131,10 +139,15 @@ SiteNames::SiteNames(const SpaceStatus& status) {
     for (const SiteStatus& site : gateway->sites) names_.try_emplace(site.site, site.site_name);
     for (const std::string& name : gateway->departed_site_names) names_.emplace(make_site_id(name), name);
     for (const std::string& name : gateway->unknown_site_names) names_.emplace(make_site_id(name), name);
+    for (const EdgeLoad& edge : gateway->edges) {
+      const std::string name = get_edge_site_name(edge.name);
+      edge_site_names_.emplace(make_site_id(name), name);
+    }
   }
 }
 
 std::string SiteNames::get_name(SiteId site) const {
+  if (is_edge_site(site)) return edge_site_names_.at(site);
   const auto entry = names_.find(site);
   return entry == names_.end() ? fmt::format("#{:08x}", static_cast<uint32_t>(site)) : entry->second;
 }

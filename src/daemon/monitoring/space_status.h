@@ -43,9 +43,15 @@ bool has_serving_sibling(const GatewayStatus& gateway);
 // The refusal of viewer.streams[index] by the gateway or by the viewer itself, or null.
 const StreamStatus* find_refusal(const ViewerStatus& viewer, size_t index);
 std::vector<StreamStatus> list_refusals(const ViewerStatus& viewer);
-// The mean over the viewers that rank a stream.
+// The mean over the viewers that rank a stream and report their quality.
 std::optional<float> get_site_quality(const GatewayStatus& gateway);
 
+// With the viewer's address if the gateway has several of that name, as it has of browsers.
+std::string format_viewer_name(const GatewayStatus& gateway, const ViewerStatus& viewer);
+// "eu" for "eu/0".
+inline std::string get_edge_site_name(const std::string& edge_name) {
+  return edge_name.substr(0, edge_name.find('/'));
+}
 // "1 stream" or "2 streams".
 std::string format_count(size_t count, const char* noun);
 // Such as "31 viewers lose 67% of their view". Empty if no viewer loses anything.
@@ -54,12 +60,15 @@ std::string format_cost(const ProblemCost& cost);
 class SiteNames {
  public:
   explicit SiteNames(const SpaceStatus& status);
-  // "#" and the identifier for a site that no gateway names.
+  // Whether `site` is one of gateways.
   [[nodiscard]] bool contains(SiteId site) const { return names_.contains(site); }
+  [[nodiscard]] bool is_edge_site(SiteId site) const { return edge_site_names_.contains(site); }
+  // "#" and the identifier for a site that no gateway names.
   [[nodiscard]] std::string get_name(SiteId site) const;
 
  private:
   std::map<SiteId, std::string> names_;
+  std::map<SiteId, std::string> edge_site_names_;
 };
 
 // Also joins the sites' tree nodes into one tree per stream.

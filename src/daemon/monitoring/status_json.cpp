@@ -82,6 +82,7 @@ Json convert_series(const SiteSeries& series) {
 Json convert_watcher(const Watcher& watcher) {
   return {{"site", watcher.site_name},
           {"viewer", watcher.viewer_name},
+          {"address", watcher.address ? Json(format_socket_address(*watcher.address)) : Json()},
           {"is_outside", watcher.is_outside},
           {"camera_indexes", watcher.camera_indexes},
           {"tracks", watcher.track_names}};
@@ -268,7 +269,7 @@ class StatusConverter {
       ranking.push_back(convert_ranked_stream(viewer, index));
     return {{"name", viewer.viewer_name},
             {"address", format_socket_address(viewer.address)},
-            {"quality", round_to_thousandths(viewer.quality)},
+            {"quality", viewer.quality ? Json(round_to_thousandths(*viewer.quality)) : Json()},
             {"latency_ms", to_milliseconds(viewer.latency)},
             {"capacity_mbps", round_to_thousandths(viewer.capacity.to_mbps())},
             {"use_mbps", round_to_thousandths(usage.get_last_hop_rate(viewer).to_mbps())},

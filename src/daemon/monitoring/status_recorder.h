@@ -3,14 +3,19 @@
 #pragma once
 
 #include "core/gateway/gateway.h"
+#include "daemon/config/gateway_file.h"
 #include "daemon/monitoring/site_meter.h"
 #include "platform/runtime/udp_host.h"
 
 namespace viewcast {
 
+// Adds the cameras and edges that `file` lists, and that the gateway learns of only when they connect.
+void add_listed_members(GatewayStatus& status, const GatewayFile& file);
+
 class StatusRecorder {
  public:
-  StatusRecorder(Gateway& gateway, const UdpHost& host);
+  // Each status reads `file` anew, so it follows a reload.
+  StatusRecorder(Gateway& gateway, const UdpHost& host, const GatewayFile& file);
   StatusRecorder(const StatusRecorder&) = delete;
   StatusRecorder& operator=(const StatusRecorder&) = delete;
 

@@ -216,9 +216,9 @@ class GatewayTables {
                            get_text(entry.at("detail").at("text"))});
     }
     viewers_.push_back({site, get_text(viewer.at("name")),
-                        viewer.at("is_paused") == true ? "paused" : format_number(viewer.at("quality"), 2),
-                        format_number(viewer.at("latency_ms"), 0), format_number(viewer.at("refusal_count"), 0),
-                        ranking});
+                        viewer.at("is_paused") == true ? "paused" : format_added_number(viewer, "quality", 2),
+                        viewer.at("quality").is_null() ? "" : format_number(viewer.at("latency_ms"), 0),
+                        format_number(viewer.at("refusal_count"), 0), ranking});
   }
 
   void add_camera(const std::string& site, const Json& camera) {

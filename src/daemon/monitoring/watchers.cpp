@@ -29,8 +29,10 @@ std::vector<Watcher> list_watchers(const SpaceStatus& status) {
   const SiteId source = make_site_id(status.gateway.site_name);
   std::vector<Watcher> watchers;
   for (const GatewayStatus* gateway : status.list_gateways()) {
-    const auto add_watcher = [&](const auto& receiver, const std::string& name, bool is_outside) {
+    const auto add_watcher = [&](const auto& receiver, const std::string& name, bool is_outside,
+                                 std::optional<SocketAddress> address) {
       Watcher watcher{gateway->site_name, name, is_outside, list_watched_cameras(receiver, source)};
+      watcher.address = address;
       const bool is_in_studio = gateway == &status.gateway && !is_outside;
       for (const DataTrackId& track : receiver.data_tracks) {
         if (track.site == source && (is_in_studio || !status.gateway.is_off_air))
@@ -38,9 +40,10 @@ std::vector<Watcher> list_watchers(const SpaceStatus& status) {
       }
       if (!watcher.camera_indexes.empty() || !watcher.track_names.empty()) watchers.push_back(std::move(watcher));
     };
-    for (const ViewerStatus& viewer : gateway->viewers) add_watcher(viewer, viewer.viewer_name, viewer.is_outside);
+    for (const ViewerStatus& viewer : gateway->viewers)
+      add_watcher(viewer, viewer.viewer_name, viewer.is_outside, viewer.address);
     for (const EdgeReceiverStatus& edge : gateway->edge_receivers)
-      add_watcher(edge, "audience of edge " + edge.name, /*is_outside=*/true);
+      add_watcher(edge, "audience of edge " + edge.name, /*is_outside=*/true, std::nullopt);
   }
   return watchers;
 }

@@ -11,6 +11,7 @@ struct Watcher {
   bool is_outside = false;
   std::vector<uint16_t> camera_indexes;
   std::vector<std::string> track_names;
+  std::optional<SocketAddress> address;  // Empty for an audience.
 };
 
 // The viewers of every site that has reported, the own one included. Each edge that a gateway feeds is one outside

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <map>
 #include <set>
 
@@ -27,10 +28,8 @@ std::vector<Identity> read_clients(const TomlField& table, const SiteDescription
   std::set<Identity> clients;
   for (const CameraLayout& camera : layout.cameras)
     clients.insert({Role::kCamera, layout.site_name, camera.camera_index});
-  if (const auto field = table.find_field("camera_count")) {
-    const auto camera_count = static_cast<uint16_t>(field->read_integer(0, kMaxCamerasPerSite));
-    for (uint16_t index = 0; index < camera_count; ++index) clients.insert({Role::kCamera, layout.site_name, index});
-  }
+  for (uint16_t index = 0; index < site.file.camera_count; ++index)
+    clients.insert({Role::kCamera, layout.site_name, index});
   for (const auto& [key, role] : {std::pair("viewers", Role::kViewer), std::pair("tracks", Role::kTrack)}) {
     for (const TomlField& element : read_optional_array(table, key, kMaxNamedClientCount)) {
       const std::string name = read_name(element);
@@ -50,10 +49,8 @@ class SiteReader {
 
   SiteDescription read_description(const TomlField& table) {
     SiteDescription site{.file = defaults_};
-    read_site(
-        table,
-        {"camera_count", "cameras_file", "cameras", "viewers", "tracks", "serves_browsers", "listen", "time", "http"},
-        site.file);
+    read_site(table, {"cameras_file", "cameras", "viewers", "tracks", "serves_browsers", "listen", "time", "http"},
+              site.file);
     read_machine_tables(table, site.file);
     read_poses(table, site.file);
     if (const auto field = table.find_field("serves_browsers")) {
@@ -152,6 +149,13 @@ GatewayFile make_gateway_file(const SpaceFile& space, const SiteDescription& sit
     const std::vector<std::string>& addresses = peer.file.addresses.public_addresses;
     if (&peer != &site && !addresses.empty())
       file.addresses.peers.push_back({peer.file.gateway.layout.site_name, addresses});
+  }
+  const AudienceDescription& audience = space.audience;
+  if (std::ranges::count(audience.origin_sites, file.gateway.layout.site_name, &AddressTexts::Peer::site_name) == 0)
+    return file;
+  for (const EdgeSiteDescription& edge_site : audience.edge_sites) {
+    for (size_t index = 0; index < edge_site.addresses.size(); ++index)
+      file.edge_names.push_back(fmt::format("{}/{}", edge_site.name, index));
   }
   return file;
 }

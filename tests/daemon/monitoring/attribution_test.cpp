@@ -64,6 +64,41 @@ TEST_F(RefusedStreamTest, AQueueOnOneLinkIsAFullLink) {
   EXPECT_THAT(list_events_of_full_link(0ms), Contains(StartsWith("link_full a: the link from a to b is full")));
 }
 
+TEST_F(RefusedStreamTest, ALinkIntoAFullDownlinkIsNotBlamedUnlessTheDownlinkHasRoom) {
+  const auto list_faults = [&](double downlink_mbps) {
+    const SiteId receiver = make_site_id("b");
+    SpaceMonitor monitor;
+    for (now_ = {}; now_ < TimePoint(40s); now_ += 1s) {
+      monitor.record_status(make_status(
+          now_ < TimePoint(5s) ? RefusalDetail::make_downlink_full(receiver, BitRate::from_mbps(downlink_mbps))
+                               : RefusalDetail::make_link_full(make_site_id("a"), receiver, BitRate::from_mbps(1))));
+    }
+    return describe_faults(monitor.list_problems());
+  };
+  EXPECT_THAT(list_faults(2), ElementsAre(StartsWith("downlink_full b")));
+  EXPECT_THAT(list_faults(20), ElementsAre(StartsWith("link_full a")));
+}
+
+TEST_F(RefusedStreamTest, AViewerWhoseRefusalChangesItsLineAlwaysHasAProblem) {
+  const BitRate capacity = BitRate::from_mbps(1);
+  const std::array details{RefusalDetail::make_link_full(make_site_id("a"), make_site_id("b"), capacity),
+                           RefusalDetail::make_link_full(make_site_id("c"), make_site_id("b"), capacity),
+                           RefusalDetail::make_uplink_full(make_site_id("c"), capacity)};
+  SpaceMonitor monitor;
+  for (int second = 0; second < 25; ++second, now_ += 1s) {
+    monitor.record_status(make_status(second < 5 ? RefusalDetail::make_uplink_full(make_site_id("a"), capacity)
+                                                 : details.at(second / 3 % 3)));
+    EXPECT_EQ(describe_faults(monitor.list_problems()).empty(), second < 3) << second;
+  }
+}
+
+TEST_F(RefusedStreamTest, ASitesOnlyLinkMayBeItsUplink) {
+  sender_.sites.pop_back();
+  const RefusalDetail detail = RefusalDetail::make_link_full(make_site_id("a"), make_site_id("b"), link_.capacity);
+  EXPECT_THAT(describe_faults(diagnose_space(make_status(detail))),
+              ElementsAre(HasSubstr("the link from a to b or the uplink of a ")));
+}
+
 TEST_F(RefusedStreamTest, ALineIsFullOnlyIfItsFiguresLeaveNoRoom) {
   const RefusalDetail detail = RefusalDetail::make_uplink_full(make_site_id("a"), BitRate::from_mbps(1));
   EXPECT_THAT(describe_faults(diagnose_space(make_status(detail))),
@@ -71,6 +106,15 @@ TEST_F(RefusedStreamTest, ALineIsFullOnlyIfItsFiguresLeaveNoRoom) {
   sender_.uplink_capacity = detail.capacity;
   EXPECT_THAT(describe_faults(diagnose_space(make_status(detail))),
               ElementsAre(HasSubstr("is full: another 2.0 Mbps")));
+}
+
+TEST(Attribution, ARevokedGatewayBlamesNoOtherSite) {
+  const GatewayStatus gateway{.site_name = "a",
+                              .is_active = true,
+                              .sites = {{make_site_id("b"), "b"}},
+                              .revocations = {.is_gateway_revoked = true}};
+  EXPECT_THAT(describe_faults(diagnose_space(merge_reports({}, gateway, {}))),
+              ElementsAre(StartsWith("gateway_revoked a")));
 }
 
 TEST(Attribution, OffAirDatesFromTheLastOffAlthoughNoStatusShowedTheOn) {

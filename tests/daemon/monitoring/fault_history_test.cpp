@@ -178,6 +178,35 @@ TEST(FaultHistory, CameraThatStartsSoonAfterItsGatewayLeavesNoEvent) {
   EXPECT_THAT(list_events(15s), ElementsAre(StartsWith("camera_offline a")));
 }
 
+TEST(FaultHistory, EventOfALateCameraSaysThatItWasNotConnected) {
+  SpaceMonitor monitor;
+  for (Duration time{}; time < 60s; time += 1s) {
+    const CameraStatus camera{.is_connected = time >= 44s, .is_publishing = time >= 46s};
+    monitor.record_status(
+        merge_reports(TimePoint(time), {.site_name = "a", .is_active = true, .uptime = time, .cameras = {camera}}, {}));
+  }
+  EXPECT_THAT(describe_faults(monitor.get_history().events),
+              ElementsAre("camera_offline a: camera 0 is not connected"));
+}
+
+TEST(FaultHistory, EventOfAFullUplinkHasTheFiguresOfTheFault) {
+  MonitoredRun run(R"({"type": "set_site", "site": "b", "uplink_mbps": 1.8},
+                      {"time_s": 38, "type": "set_site", "site": "b", "uplink_mbps": 20})",
+                   4s);
+  EXPECT_THAT(run.list_faults_at(60s), IsEmpty());
+  EXPECT_THAT(run.list_events_at(60s),
+              Contains(ContainsRegex("^uplink_full b: .* is full: .* of [12]\\.[0-9] Mbps in use")));
+}
+
+TEST(FaultHistory, GatewayLogsItsOwnSuspension) {
+  SpaceMonitor monitor;
+  for (const Duration time : {1s, 2s, 21s, 22s})
+    monitor.record_status(merge_reports(TimePoint(time), {.site_name = "a", .is_active = true}, {}));
+  const std::vector<Problem> events = monitor.get_history().events;
+  ASSERT_THAT(describe_faults(events), ElementsAre(StartsWith("gateway_down a: gateway 0 does not respond")));
+  EXPECT_EQ(events[0].end_time, events[0].start_time + 19s);
+}
+
 TEST(FaultHistory, ProblemNamesTheSitesOfTheViewersThatItAffects) {
   MonitoredRun run(R"({"type": "set_site", "site": "b", "uplink_mbps": 1.8})");
   const Problem problem = run.list_problems_at(18s).at(0);

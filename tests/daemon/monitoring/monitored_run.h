@@ -5,6 +5,7 @@
 
 #include "daemon/monitoring/site_meter.h"
 #include "daemon/monitoring/space_monitor.h"
+#include "daemon/monitoring/status_recorder.h"
 #include "lab/scenario/scenario_file.h"
 #include "lab/simulator/simulation.h"
 
@@ -64,14 +65,18 @@ class MonitoredRun {
   }
 
   SpaceMonitor monitor;
+  SpaceStatus last_status;
+  std::map<size_t, GatewayFile> files;  // By site index.
 
  private:
   std::optional<GatewayStatus> sample_site(size_t index) {
+    if (simulation_.get_scenario().sites[index].is_edge()) return std::nullopt;
     const Gateway* gateway = simulation_.find_active_gateway(index);
     if (gateway == nullptr) return std::nullopt;
     GatewayStatus status = simulation_.get_gateway_status(index, *gateway);
     SiteMeter& meter = meters_[{index, status.gateway_index}];
     meter.record_status(TimePoint(time_), status);
+    add_listed_members(status, files[index]);
     meter.add_measurements(status);
     return status;
   }
@@ -89,7 +94,8 @@ class MonitoredRun {
     if (!own || time_ % 1s != 0s) return;
     std::vector<GatewayStatus> reports;
     for (const auto& [index, report] : reports_) reports.emplace_back(report.second).report_age = time_ - report.first;
-    monitor.record_status(merge_reports(TimePoint(time_), *own, reports));
+    last_status = merge_reports(TimePoint(time_), *own, reports);
+    monitor.record_status(last_status);
   }
 
   simulator::Simulation simulation_;

@@ -50,6 +50,16 @@ TEST(SiteMeter, ComparesAViewersQualityWithTheLayersThatItRequests) {
   EXPECT_THAT(list_metered_faults(make_viewer(0.25, 1)), IsEmpty());
 }
 
+TEST(SiteMeter, AViewerWithoutReportsHasNoQualityAndNoLoss) {
+  ViewerStatus recorder = make_viewer(0);
+  recorder.quality.reset();
+  EXPECT_THAT(list_metered_faults(recorder), IsEmpty());
+  const SpaceStatus status{.gateway = {.viewers = {recorder}}};
+  EXPECT_THAT(format_metrics(status), testing::Not(testing::HasSubstr("viewer_quality_ratio")));
+  EXPECT_THAT(format_status_text(format_status_json(status)), testing::HasSubstr("wall"));
+  EXPECT_EQ(get_site_quality({.viewers = {recorder, make_viewer(1)}}), 1);
+}
+
 TEST(SiteMeter, CountsAViewerAsLostOnlyIfItWasSilentBeforeItsSessionEnded) {
   GatewayStatus status{.is_active = true,
                        .viewers = {{.viewer_name = "exited"}, {.viewer_name = "killed", .is_paused = true}}};

@@ -214,6 +214,8 @@ TEST(SiteDiagnosis, IgnoresTheQueueOfAnIdleLink) {
   EXPECT_EQ(std::ranges::count(diagnose_site(gateway), "link_degraded", &Problem::kind), 0);
   gateway.tree_nodes = {{.state = StreamState::kFlowing, .children = {peer}, .rate = BitRate::from_mbps(1)}};
   EXPECT_EQ(std::ranges::count(diagnose_site(gateway), "link_degraded", &Problem::kind), 1);
+  EXPECT_THAT(describe_faults(diagnose_site(gateway), Severity::kNotice),
+              Contains("link_degraded : the link to b queues its packets for 40 ms"));
 }
 
 TEST(SiteDiagnosis, NamesBothEndsForAQueueOnTheOnlyLink) {

@@ -110,12 +110,16 @@ TEST_F(EdgeBundlesTest, AShowBecomesPublicAgainOnlyWithAConfirmation) {
   EXPECT_THROW(bundle_public_show(), InputError);
 }
 
-TEST_F(EdgeBundlesTest, AnAudienceAddsEdgeBundlesAndChangesNoOther) {
+TEST_F(EdgeBundlesTest, AnAudienceAddsEdgeBundlesAndChangesOnlyThoseOfTheOrigin) {
   run_bundle();
   const BundleReport report = bundle_audience();
-  EXPECT_THAT(report.changed_bundles, ElementsAre(bundles_ / "clients/eu/viewer-cinema", bundles_ / "edges/eu-edge-0",
-                                                  bundles_ / "edges/eu-edge-1", bundles_ / "edges/us-edge-0"));
+  EXPECT_THAT(report.changed_bundles,
+              ElementsAre(bundles_ / "clients/eu/viewer-cinema", bundles_ / "edges/eu-edge-0",
+                          bundles_ / "edges/eu-edge-1", bundles_ / "edges/us-edge-0",
+                          bundles_ / "gateways/nyc-gateway-0", bundles_ / "gateways/nyc-gateway-1"));
   EXPECT_THAT(bundle_audience().changed_bundles, IsEmpty());
+  EXPECT_THAT(read_text(bundles_ / "gateways/nyc-gateway-0/gateway.toml"),
+              HasSubstr(R"(edges = ["eu/0", "eu/1", "us/0"])"));
 
   const EdgeFile file = load_edge_file(bundles_ / "edges/eu-edge-1/edge.toml");
   EXPECT_EQ(format_identity(Credential::load_file(file.credential_file).get_identity()), "edge eu/1");
@@ -227,7 +231,9 @@ TEST_F(BundlesTest, RepeatedRunChangesOnlyWhatTheFileChanged) {
   run_bundle();
   EXPECT_THAT(run_bundle().changed_bundles, IsEmpty());
   EXPECT_THAT(run_bundle("camera_count = 2", "camera_count = 3").changed_bundles,
-              ElementsAre(bundles_ / "clients/nyc/camera-2"));
+              ElementsAre(bundles_ / "clients/nyc/camera-2", bundles_ / "gateways/nyc-gateway-0",
+                          bundles_ / "gateways/nyc-gateway-1"));
+  run_bundle();
   const BundleReport report = run_bundle("uplink_mbps = 200", "uplink_mbps = 250");
   EXPECT_THAT(report.changed_bundles, ElementsAre(bundles_ / "gateways/lon-gateway-0"));
   EXPECT_EQ(report.issued_credential_count, 0);

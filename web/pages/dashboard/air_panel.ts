@@ -1,6 +1,6 @@
 // The buttons that take the own site or one camera off the air, and the list of who watches the site.
 import { createElement } from "../dom.js";
-import type { Gateway, Watcher, SpaceStatus } from "./status.js";
+import { formatViewerName, type Gateway, type Watcher, type SpaceStatus } from "./status.js";
 
 // Each command has its own button. A toggle could turn from "off" into "on" under the pointer, as on a double click.
 function createAirButtons(label: string, pathSuffix = ""): HTMLElement[] {
@@ -29,6 +29,7 @@ export function createAirControls({ site, is_off_air, cameras }: Gateway): HTMLE
   return [
     ...createAirButtons(site),
     createElement("p", { class: isAnyOff ? "notice" : "" }, createElement("b", {}, `${site} ${state}`)),
+    createElement("small", {}, `"Put ${site} on the air" includes the cameras that were taken off singly.`),
     createElement(
       "details",
       {},
@@ -56,12 +57,16 @@ export function createAirResultCheck(confirmedPath: string | undefined): (gatewa
   };
 }
 
-function createWatcherItem({ site, viewer, is_outside, camera_indexes, tracks }: Watcher): HTMLElement {
+function createWatcherItem(
+  { site, viewer, address, is_outside, camera_indexes, tracks }: Watcher,
+  watchers: Watcher[],
+): HTMLElement {
+  const names = watchers.filter((watcher) => watcher.site === site).map((watcher) => watcher.viewer);
   const cameras = `camera${camera_indexes.length > 1 ? "s" : ""} ${camera_indexes.join(", ")}`;
   return createElement(
     "li",
-    { "data-key": `${site} ${viewer}` },
-    createElement("b", {}, viewer),
+    { "data-key": `${site} ${viewer} ${address}` },
+    createElement("b", {}, formatViewerName(viewer, address, names)),
     ` ${is_outside ? "from outside, through" : "at"} ${site}: `,
     [...(camera_indexes.length > 0 ? [cameras] : []), ...tracks].join("; "),
   );
@@ -78,7 +83,7 @@ export function createWatcherList({ watchers, unreported_sites, gateways }: Spac
   return [
     ...caveats.filter(Boolean).map((caveat) => createElement("p", { class: "warning" }, caveat)),
     watchers.length > 0
-      ? createElement("ul", {}, ...watchers.map(createWatcherItem))
+      ? createElement("ul", {}, ...watchers.map((watcher) => createWatcherItem(watcher, watchers)))
       : createElement("small", {}, "No viewer is known to watch"),
   ];
 }

@@ -27,17 +27,19 @@ const siteFilter = getElement("site-filter") as HTMLSelectElement;
 const searchInput = getElement("search") as HTMLInputElement;
 let spaceStatus: SpaceStatus | undefined;
 let spaceHistory: SpaceHistory | undefined;
+let renderedUnixS: number | undefined;
 /** Why the figures are stale. */
 let failure: string | undefined;
 let staleTimer: ReturnType<typeof setTimeout> | undefined;
 let selectedStream: string | undefined;
-let isPointerDown = false;
+/** The polls that were not rendered because the pointer is down. Undefined while it is up. */
+let heldPollCount: number | undefined;
 let airCommandCount = 0;
 /** Of the displayed result: when it arrived, and whether it still describes the gateway of a later poll. */
 let airResult: { timeMs: number; isCurrent: (gateway: Gateway) => boolean } | undefined;
 
 function renderVerdict(): void {
-  const age = spaceStatus ? `. The figures are from ${formatTime(spaceStatus.time_unix_s)}` : "";
+  const age = renderedUnixS === undefined ? "" : `. The figures are from ${formatTime(renderedUnixS)}`;
   const { text, className } = failure
     ? { text: failure + age, className: "critical" }
     : getVerdict(spaceStatus?.problems ?? []);
@@ -68,6 +70,7 @@ function renderPage(): void {
     problems,
     gateways: [own],
   } = spaceStatus;
+  renderedUnixS = spaceStatus.time_unix_s;
   const names = getSiteNames(spaceStatus);
   getElement("content").hidden = false;
   patchElement("source", `From gateway ${own.index} of ${own.site} (${own.is_active ? "active" : "standby"})`);
@@ -82,8 +85,10 @@ function renderPage(): void {
   patchElement("watchers", ...createWatcherList(spaceStatus));
   patchElement("sites", createSiteTable(site ? [site] : names, gateways, problems));
   patchElement("viewers", createViewerTable(gateways, problems));
-  getElement("audience-card").hidden = gateways.every(({ edges }) => edges.length === 0);
-  patchElement("audience", createAudienceTable(gateways));
+  // The audience watches every site, so the filter does not apply.
+  const audienceTable = createAudienceTable(spaceStatus.gateways, problems);
+  getElement("audience-card").hidden = !audienceTable;
+  patchElement("audience", audienceTable ?? "");
   patchElement("links", createLinkTable(gateways, problems, site !== ""));
   patchElement("drops", createDropTable(gateways));
   renderStreams(spaceStatus);
@@ -114,7 +119,8 @@ async function refreshPage(needsHistory: boolean): Promise<void> {
   staleTimer = setTimeout(() => showFailure("Waiting for the gateway"), STALE_TIMEOUT_MS);
   getElement("token-form").hidden = true;
   // A new problem would move the target of a click from under the pointer.
-  if (!isPointerDown) renderPage();
+  if (heldPollCount === undefined) renderPage();
+  else if (++heldPollCount > 1) showFailure("Paused while the pointer is down");
 }
 
 async function pollGateway(pollIndex: number): Promise<void> {
@@ -165,9 +171,9 @@ getElement("token-form").onsubmit = (event) => {
   location.replace(`#token=${encodeURIComponent((getElement("token") as HTMLInputElement).value.trim())}`);
 };
 getElement("content").onpointerdown = (event) => {
-  isPointerDown = event.button === 0;
+  heldPollCount = event.button === 0 ? 0 : undefined;
 };
 for (const type of ["pointerup", "pointercancel", "contextmenu", "blur"])
-  addEventListener(type, () => (isPointerDown = false));
+  addEventListener(type, () => (heldPollCount = undefined));
 addEventListener("hashchange", () => location.reload());
 void pollGateway(0);

@@ -43,7 +43,9 @@ export interface RankedStream {
 
 export interface ViewerStatus {
   name: string;
-  quality: number;
+  address: string;
+  /** Null for a viewer that sends no reports, such as a recorder. */
+  quality: number | null;
   latency_ms: number;
   capacity_mbps: number;
   use_mbps: number;
@@ -104,6 +106,8 @@ export interface Tree {
 export interface Watcher {
   site: string;
   viewer: string;
+  /** Null for an audience. */
+  address: string | null;
   is_outside: boolean;
   camera_indexes: number[];
   tracks: string[];
@@ -136,6 +140,11 @@ const NAME_COLLATOR = new Intl.Collator("en", { numeric: true });
 
 export function compareNames(left: string, right: string): number {
   return NAME_COLLATOR.compare(left, right);
+}
+
+/** Adds `address` if `names` has `name` more than once. All browsers of a site have one name. */
+export function formatViewerName(name: string, address: string | null, names: string[]): string {
+  return address && names.indexOf(name) !== names.lastIndexOf(name) ? `${name} (${address})` : name;
 }
 
 /** Includes the sites that are down or stopped. */

@@ -4,6 +4,7 @@ import {
   compareNames,
   describeRankedStream,
   filterProblemsBySite,
+  formatViewerName,
   getRankedStreamClass,
   type Gateway,
   type Problem,
@@ -119,16 +120,21 @@ function createStreamChip(entry: RankedStream): HTMLElement {
 }
 
 export function createViewerTable(gateways: Gateway[], problems: Problem[]): HTMLElement {
-  const rows = gateways.flatMap((gateway) =>
-    gateway.viewers.map((viewer): Row => ({
-      key: `${gateway.site} ${viewer.name}`,
+  const rows = gateways.flatMap((gateway) => {
+    const names = gateway.viewers.map(({ name }) => name);
+    return gateway.viewers.map((viewer): Row => ({
+      key: `${gateway.site} ${viewer.name} ${viewer.address}`,
       gateway,
       cells: [
-        viewer.name,
+        formatViewerName(viewer.name, viewer.address, names),
         // The refusals' reasons come first, so that a phone shows them without scrolling.
         createSpan("list", ...viewer.ranking.map(createStreamChip)),
         gateway.site,
-        viewer.is_paused ? "paused" : viewer.ranking.length > 0 ? viewer.quality.toFixed(2) : "no view",
+        viewer.is_paused
+          ? "paused"
+          : viewer.ranking.length > 0
+            ? (viewer.quality?.toFixed(2) ?? "not reported")
+            : "no view",
         viewer.latency_ms > 0 && !viewer.is_paused ? `${viewer.latency_ms.toFixed(0)} ms` : "",
         createUsageCell(
           viewer.use_mbps,
@@ -137,12 +143,13 @@ export function createViewerTable(gateways: Gateway[], problems: Problem[]): HTM
         ),
         String(viewer.refusal_count),
       ],
-    })),
-  );
+    }));
+  });
   return createTable(["Viewer", "Ranking", "Site", "Quality", "Latency", "Last hop Mbps", "Refusals so far"], rows);
 }
 
-export function createAudienceTable(gateways: Gateway[]): HTMLElement {
+/** Returns undefined for a space without edges. */
+export function createAudienceTable(gateways: Gateway[], problems: Problem[]): HTMLElement | undefined {
   const rows = gateways.flatMap((gateway) =>
     gateway.edges.map((edge): Row => ({
       key: `${edge.name} ${gateway.site}`,
@@ -156,6 +163,12 @@ export function createAudienceTable(gateways: Gateway[]): HTMLElement {
       ],
     })),
   );
+  for (const { kind, subject, severity, is_recovered } of problems) {
+    const name = subject.replace(/^edge /, "");
+    if (kind !== "edge_down" || is_recovered || rows.some(({ cells }) => cells[0] === name)) continue;
+    rows.push({ key: name, cells: [name, createSpan(severity, "not connected")] });
+  }
+  if (rows.length === 0) return undefined;
   return createTable(["Edge", "Fed by", "Viewers", "Lacking a layer", "Stalled", "Egress Mbps", "CPU"], rows);
 }
 

@@ -30,4 +30,4 @@ def check_status():
     return bool(lines) and not warnings, "no warning about the recorder", str(warnings)
 
 
-run_case(check_status, expected_failure="intermittent")
+run_case(check_status)
