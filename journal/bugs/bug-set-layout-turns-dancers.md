@@ -5,4 +5,4 @@
 - **Cause.** `viewcast_site_layout` had no yaw, so `set_layout` reset it while the cameras stayed turned.
 - **Fix.** The struct ends with `stage_yaw_radians`, which the bindings pass. For a program with the earlier struct,
   each site keeps the yaw with which `get_layout` last returned it, also after it was hidden for a while.
-- **Test.** `set_layout_turns_dancers` and `FollowLayoutTest`.
+- **Test.** `set_layout_turns_dancers`, `FollowLayoutTest`, and `test_abi.py` for the earlier struct.

@@ -4,7 +4,9 @@ import os
 import re
 import unittest
 
-from support import SOURCE_DIRECTORY, SiteTestCase, run_program
+from support import EXECUTABLE, SOURCE_DIRECTORY, SiteTestCase, run_program
+
+from viewcast_tools.local_site import LocalSite
 
 HEADER = re.sub(r"/\*.*?\*/", "", (SOURCE_DIRECTORY / "include/viewcast/viewcast.h").read_text(), flags=re.DOTALL)
 STRUCT_PATTERN = re.compile(r"typedef struct viewcast_(\w+) \{(.*?)\}", re.DOTALL)
@@ -57,11 +59,11 @@ class LayoutTest(unittest.TestCase):
 
 
 class CompiledProgramTest(SiteTestCase):
-    def run_client(self, header: str) -> None:
+    def run_client(self, header: str, source_name: str = "abi_client.c") -> None:
         directory = self.site.directory
         (directory / "viewcast").mkdir(exist_ok=True)
         (directory / "viewcast/viewcast.h").write_text(header)
-        source = SOURCE_DIRECTORY / "tests/sdk/abi_client.c"
+        source = SOURCE_DIRECTORY / "tests/sdk" / source_name
         run_program(
             "cc",
             f"-I{directory}",
@@ -80,6 +82,10 @@ class CompiledProgramTest(SiteTestCase):
 
     def test_arrays_of_a_grown_input_struct_are_read_with_the_stride_of_the_program(self) -> None:
         self.run_client(truncate_structs(FIELD_COUNTS_0_1 | {"site_layout": 4, "viewer_status": 2}))
+
+    def test_a_layout_struct_without_the_yaw_keeps_that_of_the_gateway(self) -> None:
+        self.site = self.enterContext(LocalSite(EXECUTABLE, site_configuration="stage_yaw_deg = 90\n"))
+        self.run_client(truncate_structs(FIELD_COUNTS_0_2), "stage_yaw_client.c")
 
     def test_a_program_with_larger_structs_is_refused(self) -> None:
         with self.assertRaisesRegex(AssertionError, "needs a later libviewcast"):

@@ -223,6 +223,13 @@ TEST_F(ImageDirectoryTest, ScalesTheLensOfRegisteredColorsAndRefusesThatOfAnothe
   EXPECT_EQ(ImageDirectory(options_).load_frame(0).sensor.depth.principal_point.x(), 10);
 }
 
+// A known issue: expect an error once it is fixed.
+TEST_F(ImageDirectoryTest, ExpectedFailureAcceptsTheLensOfASimilarResolution) {
+  add_file("depth.png", make_depth_png(1, 16, 1280, 720));
+  add_file("intrinsics.txt", "640 0 640\n0 640 400\n0 0 1");
+  EXPECT_EQ(ImageDirectory(options_).load_frame(0).sensor.depth.principal_point.y(), 400);
+}
+
 TEST_F(ImageDirectoryTest, ErrorsNameTheCause) {
   expect_error("found no depth image");
   add_file("depth/1.png", make_depth_png(1, 8));

@@ -28,6 +28,13 @@ TEST_P(BumpDetectorTest, ReportsATiltOfHalfADegreeButNoDancers) {
   EXPECT_NEAR(motion.distance_meters, 0.025, 0.015);
 }
 
+// A known issue: expect Kind::kNone once it is fixed.
+TEST_P(BumpDetectorTest, ExpectedFailureReportsADriftOfTheDepthsAsAMotion) {
+  DepthFrame frame = rig_.render_frames(0, 1, 0)[0];
+  frame.sensor.depth_unit_meters *= 1.015F;
+  EXPECT_EQ(detector_.measure_motion(frame).kind, Kind::kMoved);
+}
+
 TEST_P(BumpDetectorTest, AcceptsAnotherResolution) {
   rig_.cameras[0].sensor.depth = {320, 240, {300, 300}, {160, 120}};
   EXPECT_EQ(measure_motion().kind, Kind::kNone);
