@@ -214,8 +214,8 @@ ImageDirectory::ImageDirectory(const DirectoryOptions& options) {
   if (depth_image.is_in_millimeters) format.depth_unit_meters = 0.001;
   sensor_ = load_sensor_model(intrinsics_file, format);
   const bool is_registered = sensor_.color == sensor_.depth.resize_image(sensor_.color.width, sensor_.color.height);
-  if (options.intrinsics_file.empty() && format.color_size && is_registered &&
-      !listing.color_intrinsics_files.empty()) {
+  if (options.intrinsics_file.empty() && is_registered && !listing.color_intrinsics_files.empty() &&
+      (format.color_size || listing.intrinsics_files.empty())) {
     write_log_line(
         "viewcast: warning: {}: the depths are taken as registered to the colours, so both have the lens of {}; "
         "if they are not, set intrinsics_file to a JSON file with the depth camera's lens and a color_matrix",

@@ -26,7 +26,9 @@ nlohmann::json load_intrinsics(const fs::path& path) {
   std::string values;
   std::istringstream lines(text.substr(text.starts_with("\xEF\xBB\xBF") ? 3 : 0));
   for (std::string line; std::getline(lines, line);) values += line.substr(0, line.find('#')) + ' ';
-  std::ranges::replace(values, ',', ' ');
+  constexpr std::string_view kSeparators = ",;\"[]";
+  std::ranges::replace_if(
+      values, [&](char character) { return kSeparators.find(character) != std::string_view::npos; }, ' ');
   std::istringstream input(values);
   std::vector<double> numbers{std::istream_iterator<double>(input), {}};
   if (numbers.size() == 16) {
@@ -35,7 +37,8 @@ nlohmann::json load_intrinsics(const fs::path& path) {
     numbers.erase(numbers.begin() + 3);
   }
   if (numbers.size() != 9 || !input.eof())
-    throw InputError(fmt::format("{}: expected a camera matrix of 3 by 3 or 4 by 4 numbers", path.string()));
+    throw InputError(
+        fmt::format("{}: expected a camera matrix of 3 by 3 or 4 by 4 numbers with decimal points", path.string()));
   return {{"intrinsic_matrix", numbers}};
 }
 

@@ -25,7 +25,10 @@ def encode_depths(depths):
 def check_points():
     start_studios({"nyc": "camera_count = 1"})
     room, dancer = render_depths(WIDTH, HEIGHT), render_depths(WIDTH, HEIGHT, [(0, 2.5)])
-    for name, images in (("room", [room if IS_CONTROL else dancer] * 30), ("take", [room] * EMPTY_COUNT + [dancer] * 30)):
+    for name, images in (
+        ("room", [room if IS_CONTROL else dancer] * 30),
+        ("take", [room] * EMPTY_COUNT + [dancer] * 30),
+    ):
         write_file(f"{name}/intrinsics.json", json.dumps(get_intrinsics(WIDTH, HEIGHT)))
         for index, depths in enumerate(images):
             write_file(f"{name}/{index}.png", encode_depths(depths))

@@ -129,6 +129,8 @@ TEST_F(ImageDirectoryTest, ReadsTheUsualIntrinsicsFiles) {
       {"intrinsics.json", R"({"fx": 500, "fy": 501, "ppx": 0.5, "ppy": 0.25, "depth_scale": 0.001})"},
       {"Intrinsics.JSON", kIntrinsics},
       {"intrinsics.txt", "\xEF\xBB\xBF# K of camera 1\r\n500,0,0.5\r\n0,501,0.25\r\n0,0,1\r\n"},
+      {"intrinsics.txt", "\"500\";0;0.5\n0;501;0.25\n0;0;1\n"},
+      {"intrinsics.txt", "[[500. 0. 0.5]\n [0. 501. 0.25]\n [0. 0. 1.]]"},
       {"cam_K.txt", "500 0 0.5\n0 501 0.25\n0 0 1\n"},
       {"intrinsic/intrinsic_depth.txt", "5e2 0 0.5 0\n0 501 0.25 0\n0 0 1 0\n0 0 0 1"}};
   add_file("intrinsic/intrinsic_color.txt", "");
