@@ -75,13 +75,17 @@ NumberedFiles number_files(const std::vector<fs::path>& paths) {
 
 enum class ImageKind : uint8_t { kUnknown, kDepth, kColor };
 
+bool has_color_word(const std::string& name) {
+  static const std::regex kColor("colou?r|rgb(?![-_]?d([^a-z]|$))");
+  return std::regex_search(name, kColor);
+}
+
 // The file's own name decides before that of its directory. A name with both words, such as aligned_depth_to_color or
 // color_aligned_to_depth, does not tell.
 ImageKind classify_name(const fs::path& name) {
-  static const std::regex kColor("colou?r|rgb(?![-_]?d([^a-z]|$))");
   for (const std::string& part : {name.filename().string(), name.parent_path().string()}) {
     const bool is_depth = part.find("depth") != std::string::npos;
-    const bool is_color = std::regex_search(part, kColor);
+    const bool is_color = has_color_word(part);
     if (is_depth && is_color) break;
     if (is_depth || is_color) return is_depth ? ImageKind::kDepth : ImageKind::kColor;
   }
@@ -111,8 +115,10 @@ void add_file(const fs::path& directory, const fs::path& path, Listing& listing)
   if (std::regex_search(name, kIgnored)) return;
   const ImageKind kind = classify_name(name);
   if (std::regex_search(name, kIntrinsics))
-    (kind == ImageKind::kColor ? listing.color_intrinsics_files : listing.intrinsics_files).push_back(path);
-  if (!std::regex_search(name, kImage)) return;
+    (kind != ImageKind::kDepth && has_color_word(name) ? listing.color_intrinsics_files : listing.intrinsics_files)
+        .push_back(path);
+  // A WebP file without such a word is usually a preview of the take.
+  if (!std::regex_search(name, kImage) || (name.ends_with(".webp") && kind != ImageKind::kColor)) return;
   if (kind == ImageKind::kUnknown) {
     listing.unclassified_paths[std::regex_replace(name, kFrameNumber, "")].push_back(path);
   } else {

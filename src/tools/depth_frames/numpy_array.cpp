@@ -78,6 +78,8 @@ Image<uint16_t> decode_numpy_array(const std::filesystem::path& path, std::strin
   Image<uint16_t> image{header.width, header.height, std::vector<uint16_t>(width * height), has_meters};
   size_t near_count = 0;
   size_t far_count = 0;
+  double min_far_value = INFINITY;
+  double max_far_value = 0;
   for (size_t pixel = 0; pixel < image.samples.size(); ++pixel) {
     const size_t index = header.is_column_major ? (pixel % width * height) + (pixel / width) : pixel;
     const double value =
@@ -89,10 +91,13 @@ Image<uint16_t> decode_numpy_array(const std::filesystem::path& path, std::strin
       near_count += image.samples[pixel] != 0 ? 1 : 0;
     } else if (value < 1000 * kMaxMeters) {  // Renderers give their background larger values.
       ++far_count;
+      min_far_value = std::min(min_far_value, value);
+      max_far_value = std::max(max_far_value, value);
     }
   }
-  // Resizing leaves a few small values at the edges of holes.
-  if (far_count > 100 * near_count) {
+  // Resizing leaves a few small values at the edges of holes. A small figure before a renderer's far plane has more.
+  const bool has_far_plane = min_far_value == max_far_value && near_count >= 50;
+  if (far_count > 100 * near_count && !has_far_plane) {
     throw InputError(fmt::format(
         "{}: {}every depth is at least {} m; a floating-point array holds metres, so save millimetres as uint16",
         path.string(), near_count > 0 ? "almost " : "", kMaxMeters));

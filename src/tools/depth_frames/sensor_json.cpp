@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <functional>
 #include <regex>
 
 #include "sdk/rgbd/image_input.h"
@@ -13,10 +14,13 @@ constexpr NumberRange kSideRange{1, kMaxImageSide};
 constexpr NumberRange kFocalLengthRange{1, 100'000};
 constexpr NumberRange kCoefficientRange{-100'000, 100'000};
 
-// The member with the first of `keys` that `object` has.
-std::optional<JsonField> find_first_member(const JsonField& object, std::initializer_list<const char*> keys) {
+// The first of `keys` whose value is_usable. Other tools give some of these keys other meanings, so such a value counts
+// as unread, and is reported as ignored.
+std::optional<JsonField> find_usable_member(const JsonField& object, std::initializer_list<const char*> keys,
+                                            const auto& is_usable) {
   for (const char* key : keys) {
-    if (std::optional<JsonField> member = object.find_member(key)) return member;
+    const auto member = object.get_value().find(key);
+    if (member != object.get_value().end() && is_usable(*member)) return object.get_member(key);
   }
   return std::nullopt;
 }
@@ -49,44 +53,69 @@ void read_camera_matrix(const JsonField& field, Lens& lens) {
     field.reject_value("[[fx, 0, cx], [0, fy, cy], [0, 0, 1]]");
 }
 
-void read_distortion(const std::optional<JsonField>& field, Lens& lens) {
-  if (field) std::ranges::copy(read_numbers(*field, 0, lens.distortion.size()), lens.distortion.begin());
+void read_separate_coefficients(const JsonField& object, Lens& lens) {
+  const std::array keys{"k1", "k2", "p1", "p2", "k3", "k4", "k5", "k6"};
+  for (size_t index = 0; index < keys.size(); ++index) {
+    if (const auto field = find_usable_member(object, {keys[index]}, std::mem_fn(&nlohmann::json::is_number)))
+      lens.distortion[index] = static_cast<float>(field->get_number(kCoefficientRange));
+  }
+}
+
+void read_distortion(const JsonField& field, Lens& lens) {
+  if (field.get_value().contains("k1")) {
+    read_separate_coefficients(field, lens);
+    return;
+  }
+  // OpenCV appends six coefficients of a thin prism and a tilted sensor.
+  constexpr size_t kMaxCoefficientCount = 14;
+  std::vector<float> numbers = read_numbers(field, 0, kMaxCoefficientCount);
+  while (!numbers.empty() && numbers.back() == 0) numbers.pop_back();
+  if (numbers.size() > lens.distortion.size()) field.reject_value("0 to 8 numbers, and after those only zeros");
+  std::ranges::copy(numbers, lens.distortion.begin());
 }
 
 void read_depth_distortion(const JsonField& object, Lens& lens) {
-  static const std::regex kFisheyeModel("fisheye|kannala|equidistant|theta|kb4", std::regex::icase);
-  const std::optional<JsonField> field = find_first_member(
-      object, {"distortion", "coeffs", "dist_coeffs", "distCoeffs", "distortion_coefficients", "D", "d"});
-  read_distortion(field, lens);
-  const std::array keys{"k1", "k2", "p1", "p2", "k3", "k4", "k5", "k6"};
-  for (size_t index = 0; index < keys.size() && !field; ++index)
-    lens.distortion[index] = static_cast<float>(object.find_number(keys[index], kCoefficientRange).value_or(0));
-  for (const char* key : {"distortion_model", "model", "camera_model"}) {
-    // Only a known name counts as read, so that any other value is reported as ignored.
-    static const std::regex kPolynomialModel("brown|plumb_bob|rational|radtan|none|pinhole|opencv", std::regex::icase);
-    const auto model = object.get_value().find(key);
-    if (model == object.get_value().end() || !model->is_string()) continue;
-    const std::string name = model->get<std::string>();
-    if (std::regex_search(name, kFisheyeModel))
-      object.get_member(key).reject_value("OpenCV's polynomial lens model; undistort a fisheye camera's images first");
-    if (std::regex_search(name, kPolynomialModel)) static_cast<void>(object.get_member(key));
+  std::optional<JsonField> field = object.find_member("distortion");
+  if (!field) {
+    field = find_usable_member(
+        object, {"coeffs", "dist_coeffs", "distCoeffs", "distortion_coefficients", "D", "d"},
+        [](const nlohmann::json& value) { return value.is_array() || value.contains("data") || value.contains("k1"); });
   }
+  if (field) {
+    read_distortion(*field, lens);
+  } else {
+    read_separate_coefficients(object, lens);
+  }
+  const auto find_model = [&](const std::regex& pattern) {
+    return find_usable_member(object, {"distortion_model", "model", "camera_model"}, [&](const nlohmann::json& value) {
+      constexpr size_t kMaxNameLength = 100;
+      return value.is_string() && std::regex_search(value.get<std::string>().substr(0, kMaxNameLength), pattern);
+    });
+  };
+  static const std::regex kFisheyeModel("fisheye|kannala|equidistant|theta|kb4", std::regex::icase);
+  static const std::regex kPolynomialModel("brown|plumb_bob|rational|radtan|none|pinhole|opencv", std::regex::icase);
+  if (const std::optional<JsonField> model = find_model(kFisheyeModel))
+    model->reject_value("OpenCV's polynomial lens model; undistort a fisheye camera's images first");
+  static_cast<void>(find_model(kPolynomialModel));
 }
 
 float read_depth_unit(const JsonField& object) {
-  const NumberRange unit_range{rgbd::kMinDepthUnitMeters, rgbd::kMaxDepthUnitMeters};
-  std::optional<JsonField> field;
-  // Each key overrides those before it.
-  for (const char* key : {"depth_scale", "depth_units", "depth_unit_meters"}) {
-    if (const std::optional<JsonField> member = object.find_member(key)) field = member;
-  }
-  if (!field) return 0.001F;
-  if (find_first_member(object, {"depth_unit_meters", "depth_units"}))
-    return static_cast<float>(field->get_number(unit_range));
+  static constexpr NumberRange kUnitRange{rgbd::kMinDepthUnitMeters, rgbd::kMaxDepthUnitMeters};
+  // Each of these overrides those before it.
+  const std::optional<JsonField> scale_field = object.find_member("depth_scale");
+  const std::optional<JsonField> units_field =
+      find_usable_member(object, {"depth_units"}, [](const nlohmann::json& value) {
+        return value.is_number() && value >= kUnitRange.minimum && value <= kUnitRange.maximum;
+      });
+  if (const std::optional<double> unit = object.find_number("depth_unit_meters", kUnitRange))
+    return static_cast<float>(*unit);
+  if (units_field) return static_cast<float>(units_field->get_number(kUnitRange));
+  if (!scale_field) return 0.001F;
   // Open3D's depth_scale is in units per metre, and librealsense's in metres per unit.
-  const double scale = field->get_number({unit_range.minimum, 1 / unit_range.minimum});
-  if (scale > unit_range.maximum && scale < 1 / unit_range.maximum)
-    field->reject_value("units per metre, such as 1000, or metres per unit, such as 0.001, or else depth_unit_meters");
+  const double scale = scale_field->get_number({kUnitRange.minimum, 1 / kUnitRange.minimum});
+  if (scale > kUnitRange.maximum && scale < 1 / kUnitRange.maximum)
+    scale_field->reject_value(
+        "units per metre, such as 1000, or metres per unit, such as 0.001, or else depth_unit_meters");
   return static_cast<float>(std::min(scale, 1 / scale));
 }
 
@@ -95,10 +124,10 @@ Lens read_depth_lens(const JsonField& object) {
             .height = object.get_member("height").get_integer(kSideRange)};
   if (lens.get_pixel_count() > kMaxDepthPixelCount)
     object.get_member("height").reject_value(fmt::format("width * height of at most {}", kMaxDepthPixelCount));
-  const std::optional<JsonField> matrix =
-      object.get_value().contains("fx")
-          ? object.find_member("intrinsic_matrix")
-          : find_first_member(object, {"intrinsic_matrix", "camera_matrix", "cam_K", "K", "k"});
+  std::optional<JsonField> matrix = object.find_member("intrinsic_matrix");
+  if (!matrix && !object.get_value().contains("fx"))
+    matrix =
+        find_usable_member(object, {"camera_matrix", "cam_K", "K", "k"}, std::mem_fn(&nlohmann::json::is_structured));
   if (matrix) {
     read_camera_matrix(*matrix, lens);
   } else {
@@ -120,7 +149,7 @@ Lens read_color_lens(const JsonField& object, const Lens& depth) {
             .height = object.find_integer("color_height", kSideRange).value_or(depth.height)};
   if (const std::optional<JsonField> matrix = object.find_member("color_matrix")) {
     read_camera_matrix(*matrix, lens);
-    read_distortion(object.find_member("color_distortion"), lens);
+    if (const std::optional<JsonField> field = object.find_member("color_distortion")) read_distortion(*field, lens);
     return lens;
   }
   if (!depth.has_aspect_ratio(lens.width, lens.height)) {

@@ -83,7 +83,8 @@ class SampleCollector {
 
   [[nodiscard]] double get_seconds() const { return seconds_; }
 
-  void append_frame(const AVFrame& frame) {
+  // Omits the samples before first_index.
+  void append_frame(const AVFrame& frame, int first_index = 0) {
     const int channel_count = frame.ch_layout.nb_channels;
     if (channel_count > kChannelCount)
       throw InputError(fmt::format("it has {} channels; {}", channel_count, kConversionAdvice));
@@ -91,8 +92,8 @@ class SampleCollector {
       throw InputError(
           fmt::format("its rate is {} Hz; expected {} to {}", frame.sample_rate, kMinSampleRate, kMaxSampleRate));
     }
-    if (frame.nb_samples == 0) return;
-    seconds_ += static_cast<double>(frame.nb_samples) / frame.sample_rate;
+    if (frame.nb_samples == first_index) return;
+    seconds_ += static_cast<double>(frame.nb_samples - first_index) / frame.sample_rate;
     if (seconds_ > to_seconds(kMaxPieceDuration) + 0.001) reject_length();
     if (!resampler_ || resampler_->get_input_rate() != frame.sample_rate) {
       if (resampler_) resampler_->append_samples({}, samples_);
@@ -104,7 +105,8 @@ class SampleCollector {
       const float sample = block_[channel_count == 1 ? index / kChannelCount : index];
       stereo_block_[index] = std::isnan(sample) ? 0 : std::clamp(sample, -1.0F, 1.0F);
     }
-    resampler_->append_samples(stereo_block_, samples_);
+    resampler_->append_samples(std::span(stereo_block_).subspan(static_cast<size_t>(first_index) * kChannelCount),
+                               samples_);
   }
 
   std::vector<int16_t> take_samples() {
@@ -170,7 +172,7 @@ class StreamDecoder {
         gap_->frames.emplace_back(media::check_allocation(av_frame_clone(&frame)));
       } else {
         check_timestamp(frame);
-        collector_.append_frame(frame);
+        collector_.append_frame(frame, count_discarded_samples(frame));
       }
     });
     if (packet == nullptr) return;
@@ -216,15 +218,28 @@ class StreamDecoder {
     throw InputError(fmt::format("it is damaged at {:.1f} s ({})", collector_.get_seconds(), cause));
   }
 
-  // Demuxers skip a damaged Ogg page or FLAC frame without an error.
+  // Demuxers skip a damaged Ogg page or FLAC frame, and only log that. The timestamps of an intact recording of a live
+  // source can jump or start late too.
   void check_timestamp(const AVFrame& frame) {
     if (frame.pts == AV_NOPTS_VALUE) return;
-    const double seconds = static_cast<double>(frame.pts) * av_q2d(stream_.time_base);
-    // An intact recording of a broadcast starts late too.
-    if (collector_.get_seconds() == 0 && media::get_logged_error_count() > initial_error_count_) end_seconds_ = 0;
-    if (end_seconds_ && seconds - *end_seconds_ > kMaxTimestampGapSeconds)
+    const double seconds = get_start_seconds(frame);
+    if (collector_.get_seconds() == 0) end_seconds_ = 0;
+    if (end_seconds_ && seconds - *end_seconds_ > kMaxTimestampGapSeconds &&
+        media::get_logged_error_count() > initial_error_count_)
       reject_damage(fmt::format("{:.1f} s are missing", seconds - *end_seconds_));
     end_seconds_ = seconds + (static_cast<double>(frame.nb_samples) / frame.sample_rate);
+  }
+
+  [[nodiscard]] double get_start_seconds(const AVFrame& frame) const {
+    return static_cast<double>(frame.pts) * av_q2d(stream_.time_base);
+  }
+
+  // A Vorbis stream that was cut without encoding starts before the time 0, and its specification discards that part.
+  [[nodiscard]] int count_discarded_samples(const AVFrame& frame) const {
+    if (stream_.codecpar->codec_id != AV_CODEC_ID_VORBIS || frame.pts == AV_NOPTS_VALUE || collector_.get_seconds() > 0)
+      return 0;
+    return static_cast<int>(
+        std::lround(std::clamp<double>(-get_start_seconds(frame) * frame.sample_rate, 0, frame.nb_samples)));
   }
 
   const AVStream& stream_;
@@ -264,7 +279,9 @@ std::vector<int16_t> decode_file(const fs::path& path) {
     throw InputError(fmt::format("it is not an intact WAV, AIFF, FLAC, MP3, Ogg or M4A file with sound ({}); {}",
                                  media::format_error(stream_index), kConversionAdvice));
   }
-  const double stated_seconds = static_cast<double>(std::max<int64_t>(file->duration, 0)) / AV_TIME_BASE;
+  // The duration of an Ogg file can include the time before its start. Both values are negative if unknown.
+  const int64_t stated_time = std::max<int64_t>(file->duration, 0) - std::max<int64_t>(file->start_time, 0);
+  const double stated_seconds = static_cast<double>(std::max<int64_t>(stated_time, 0)) / AV_TIME_BASE;
   const double max_seconds = to_seconds(kMaxPieceDuration);
   if (stated_seconds > max_seconds && file->duration_estimation_method != AVFMT_DURATION_FROM_BITRATE) reject_length();
   StreamDecoder decoder(*file->streams[stream_index], std::min(stated_seconds, max_seconds), initial_error_count);
