@@ -10,7 +10,3 @@
 - **Cost.** The package `viewcast` depends on libavformat, also on a gateway.
 - **Test.** `edited_music_files_are_refused` and `damaged_music_files_are_refused`. `test_music.py` now expects M4A and
   chained Ogg to load whole.
-- **New bugs of the first fix**, which a second tester (a model) found. An intact Ogg file whose timestamps jump or start at
-  4 h was refused, and a cut Vorbis file played its discarded start. A jump is now damage only after a logged error. The
-  test is `intact_music_files_are_refused`. FFmpeg cannot read an AIFF file without sizes, which libsndfile did; that
-  stays open as `piped_aiff_file_is_refused`.

@@ -8,6 +8,3 @@
   Only the unit that applies is validated.
 - **Test.** `intrinsics_keys_are_silently_ignored`, `depth_unit_does_not_override_depth_scale` and
   `ImageDirectoryTest.ReadsTheKeysOfOtherLibraries`.
-- **New bugs of the first fix**, which a second tester (a model) found. It refused 14 coefficients, `null`, and a
-  `depth_units` that is not in metres. An unusable value of such a key is now reported as ignored. The test is
-  `ordinary_intrinsics_are_refused`.

@@ -7,5 +7,7 @@
   damaged colour profile, and a directory with an unrelated WebP file. All of these were read before.
 - **Cause:** The new keys accept only the values of our own. A name with both `depth` and `color` no longer counts as
   the colour camera's. The last three come from the test for millimetres, the decoder's strict mode and the new extension.
-- **Fix:** Open.
-- **Test:** `KnownIssue.ordinary_intrinsics_are_refused`, for the intrinsics.
+- **Fix:** Those forms of coefficients are read, and an unusable value of another library's key is reported as ignored.
+  Intrinsics with a colour word come second, a constant far plane is no sign of millimetres, and a WebP file needs a colour
+  word. The PNG file stays open, since FFmpeg's decoder fails on it.
+- **Test:** `ordinary_intrinsics_are_refused` for the intrinsics, and `ImageDirectoryTest` for the images.

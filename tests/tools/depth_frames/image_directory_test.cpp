@@ -232,6 +232,28 @@ TEST_F(ImageDirectoryTest, ExpectedFailureAcceptsTheLensOfASimilarResolution) {
   EXPECT_EQ(ImageDirectory(options_).load_frame(0).sensor.depth.principal_point.y(), 400);
 }
 
+// A known issue: expect the depths once it is fixed.
+TEST_F(ImageDirectoryTest, ExpectedFailureRefusesAPngFileWithADamagedColorProfile) {
+  add_file("intrinsics.json", kIntrinsics);
+  add_file("depth.png", make_depth_png(1).insert(33, "\0\0\0\7iCCPa\0\0junkcrc."s));
+  expect_error("the image is damaged");
+}
+
+TEST_F(ImageDirectoryTest, TellsARenderersFarPlaneFromMillimetersAndIgnoresAPreview) {
+  const auto add_array = [&](size_t near_count) {
+    std::vector<float> values(10'000, 1000);
+    std::fill_n(values.begin(), near_count, 2);
+    add_file("0.npy", "\x93NUMPY\1\0\x76\0{'descr': '<f4', 'fortran_order': False, 'shape': (100, 100), }\n"s +
+                          std::string(reinterpret_cast<const char*>(values.data()), values.size() * sizeof(float)));
+  };
+  add_file("intrinsics.txt", "100 0 50\n0 100 50\n0 0 1");
+  add_file("preview.webp", "");
+  add_array(80);
+  EXPECT_THAT(list_frames(), ElementsAre(std::pair(2000, 0)));
+  add_array(3);
+  expect_error("almost every depth is at least 65 m");
+}
+
 TEST_F(ImageDirectoryTest, ErrorsNameTheCause) {
   expect_error("found no depth image");
   add_file("depth/1.png", make_depth_png(1, 8));
