@@ -10,6 +10,8 @@
   lead to a gap of the music, or of its site.
 - **Test:** `Regression.recording.take_lacks_opening_of_music`, which now also checks cues, and
   `test_a_gap_of_the_music_counts_at_the_time_at_which_it_is_played`.
+- **First attempt:** The earlier messages reopened the closed track of a player that had just exited, which made the take
+  `unverified`. `player_stopped_before_take_fails_it` guards that.
 - **Cost:** A take with a running player begins up to one lead before its command.
 - **Not chosen:** Fetching all tracks earlier would add a backlog to each take's start, and gaps from before the take. For the
   same reason, a cue that is sent over 2 s before the take is not fetched.

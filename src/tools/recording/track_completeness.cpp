@@ -68,7 +68,9 @@ void TrackCompleteness::reopen_track(const std::string& name, Track& track) cons
 bool TrackCompleteness::record_message(const viewcast_track_message& message) {
   Track& track = find_or_add_track(message.track);
   if (track.verified_time > stop_time_) return false;
-  reopen_track(message.track, track);
+  // A message from before the recording does not show that a closed track has continued.
+  if (message.gap != VIEWCAST_TRACK_GAP_NONE || TimePoint(Duration(message.capture_time_us)) >= start_time_)
+    reopen_track(message.track, track);
   track.follow_epoch(message.epoch);
   // An ended track is unlisted with its last pending message, so no listing would reset the count.
   track.pending_count -= std::min(track.pending_count, std::max<uint64_t>(message.gap_message_count, 1));
@@ -96,9 +98,10 @@ void TrackCompleteness::skip_message(const std::string& track_name) {
 void TrackCompleteness::record_listing(const viewcast_track_info& info, TimePoint closed_time) {
   if (std::ranges::none_of(patterns_, [&](const std::string& pattern) { return matches_pattern(pattern, info.track); }))
     return;
-  // A track that is closed in its first listing may be unlisted before its next idle report.
-  if (closed_time != kNever && !tracks_.contains(info.track)) closed_time = start_time_;
   Track& track = find_or_add_track(info.track);
+  // A track that is closed in its first listing may be unlisted before its next idle report.
+  const bool is_first_listing = !std::exchange(track.was_listed, true);
+  if (closed_time != kNever && is_first_listing && track.verified_time == start_time_) closed_time = start_time_;
   if (track.verified_time > stop_time_) return;
   if (closed_time == kNever) reopen_track(info.track, track);
   track.closed_time = std::min(track.closed_time, closed_time);

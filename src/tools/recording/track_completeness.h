@@ -65,6 +65,7 @@ class TrackCompleteness {
     uint64_t pending_count = 0;      // As in viewcast_track_info.
     std::vector<Gap> open_gaps;      // They end at the next verified time.
     TimePoint closed_time = kNever;  // Since when it is listed as closed.
+    bool was_listed = false;
 
     [[nodiscard]] bool has_ended() const {
       return verified_time >= closed_time && pending_count == 0 && open_gaps.empty();

@@ -197,6 +197,16 @@ TEST_F(TrackCompletenessTest, ATrackThatIsClosedInItsFirstListingNeedsNoReport) 
   EXPECT_THAT(finish_recording(/*has_later_report=*/false).failures, IsEmpty());
 }
 
+TEST_F(TrackCompletenessTest, AMessageFromBeforeTheRecordingDoesNotReopenAClosedTrack) {
+  completeness = TrackCompleteness({"a/cues"}, {}, TimePoint(1s));
+  for (const Duration time : {100ms, 200ms}) {
+    EXPECT_TRUE(record_message(time));
+    completeness.record_listing({.track = "a/cues"}, TimePoint(1s + time));
+  }
+  record_sites(1s, kStopTime, {"a"}, {});
+  EXPECT_THAT(finish_recording(/*has_later_report=*/false).failures, IsEmpty());
+}
+
 TEST_F(TrackCompletenessTest, AReopenedTrackHasNoGapAndMustConfirmItsEndAgain) {
   close_track(2s);
   ++epoch;
