@@ -405,6 +405,19 @@ TEST_F(ReliableTrackTest, APowerCutYieldsAGapForTheMessagesSinceTheLastWrite) {
   EXPECT_TRUE(subscriber_->ranges.at(workload_->get_track_id(*publisher_)).back().is_gap);
 }
 
+// The first gap has the stored messages, and the second stands for all later ones.
+TEST_F(ReliableTrackTest, APowerCutInAPartitionYieldsAGapAfterThatOfTheStoredMessages) {
+  scenario_.sites[0].gateway_count = 1;
+  isolate_source(2, 10);
+  add_event(5.8, 1, scenario::GatewayFault{.site_index = 0});
+  start_workload(80, {.start_time = 5s, .end_time = 5800ms});
+  finish_scenario();
+
+  EXPECT_THAT(list_gap_sizes(), testing::ElementsAre(testing::Lt(publisher_->acknowledged_count), 1));
+  const std::vector<DataMessage>& gaps = subscriber_->gaps.at(workload_->get_track_id(*publisher_));
+  EXPECT_NE(gaps.front().epoch, gaps.back().epoch);
+}
+
 TEST_F(ReliableTrackTest, TheGapOfAPowerCutPrecedesTheNextPublisher) {
   for (const int index : {0, 1}) add_event(5.8, 1, scenario::GatewayFault{.site_index = 0, .gateway_index = index});
   start_workload(20, {.start_time = 5s, .end_time = 5800ms});
