@@ -149,6 +149,7 @@ class HostedGateway final : public Endpoint {
 
   void set_web_service(GatewayWebService& service) { web_service_ = &service; }
   Gateway& get_gateway() { return gateway_; }
+  [[nodiscard]] const AirFile& get_air_file() const { return air_file_; }
   AirEndpoint& get_air_endpoint() { return air_endpoint_; }
 
  private:
@@ -220,11 +221,16 @@ GatewayStatus get_host_status(TimePoint now, const Gateway& gateway, const UdpHo
 }
 
 // Called on other threads than the gateway's.
-std::optional<StatusReading> read_status(StatusPoll poll, Gateway& gateway, UdpHost& host) {
-  return call_on_gateway_thread(host, [poll = std::move(poll), &gateway, &host](TimePoint now) {
+std::optional<StatusReading> read_status(StatusPoll poll, HostedGateway& hosted, UdpHost& host,
+                                         const std::filesystem::path& state_directory) {
+  std::error_code error;
+  const bool is_disk_full = std::filesystem::space(state_directory, error).available == 0;
+  return call_on_gateway_thread(host, [poll = std::move(poll), &hosted, &host, is_disk_full](TimePoint now) {
+    Gateway& gateway = hosted.get_gateway();
     StatusReading reading =
         poll_exchange(now, poll, get_host_status(now, gateway, host), gateway.get_status_exchange());
     reading.status.has_successor = gateway.has_successor();
+    reading.status.state_error = is_disk_full ? "its disk is full" : hosted.get_air_file().get_write_error();
     return reading;
   });
 }
@@ -276,6 +282,8 @@ void run_gateway(const GatewayHostOptions& options) {
   hosted.write_log(read_process_clock(), fmt::format("{} listens on {}", format_identity(security->get_identity()),
                                                      format_socket_address(host.get_local_address())));
   for (const std::string& feature : host.get_missing_features()) hosted.write_log(read_process_clock(), feature);
+  const std::filesystem::path state_directory =
+      std::filesystem::absolute(get_state_path(file, options.configuration_file, "air")).parent_path();
   std::optional<GatewayWebService> web_service;
   if (file.http) {
     raise_descriptor_limit();
@@ -283,7 +291,7 @@ void run_gateway(const GatewayHostOptions& options) {
       web_service.emplace(
           load_web_settings(*file.http, GatewayBrowsers::kMaxConnectionCount), credential,
           GatewayThread{hosted.get_gateway(), *security, host},
-          [&](StatusPoll poll) { return read_status(std::move(poll), hosted.get_gateway(), host); },
+          [&](StatusPoll poll) { return read_status(std::move(poll), hosted, host, state_directory); },
           [&](const HttpRequest& request) { return hosted.get_air_endpoint().handle_request(request); });
     });
     hosted.set_web_service(*web_service);

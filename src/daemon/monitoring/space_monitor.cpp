@@ -49,6 +49,14 @@ bool has_isolation(const std::vector<Problem>& problems) {
   return std::ranges::count(problems, "site_isolated", &Problem::kind) > 0;
 }
 
+std::vector<Problem> diagnose_state_directory(const SpaceStatus& status) {
+  if (status.state_error.empty()) return {};
+  const std::string subject = fmt::format("gateway {}", status.gateway.gateway_index);
+  return {{"state_unwritable", Severity::kWarning, status.gateway.site_name, subject,
+           fmt::format("{} cannot store an `air off` or a revocation: {}", subject, status.state_error),
+           "Free space in its state directory, and run `viewcast doctor` on it."}};
+}
+
 bool is_full_line_warning(const Problem& problem) {
   constexpr std::array kKinds{"uplink_full", "downlink_full", "link_full"};
   return problem.severity == Severity::kWarning && std::ranges::count(kKinds, problem.kind) > 0;
@@ -88,6 +96,7 @@ void SpaceMonitor::record_status(SpaceStatus status) {
   for (Problem& event : link_events) tracker_.add_event(std::move(event));
   std::ranges::move(edge_monitor_.record_status(status), std::back_inserter(problems));
   std::ranges::move(diagnose_space(status, stopped_streams), std::back_inserter(problems));
+  std::ranges::move(diagnose_state_directory(status), std::back_inserter(problems));
   remove_isolation_symptoms(status, problems);
   add_superseded_lines(tracker_, problems);
   if (status.active_index) remove_closed_sites(status.time, problems);

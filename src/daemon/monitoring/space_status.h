@@ -25,6 +25,7 @@ struct SpaceStatus {
   std::vector<std::string> site_urls;  // Of the gateways of its site.
   uint64_t browser_session_count = 0;
   bool has_successor = false;  // As Gateway::has_successor.
+  std::string state_error;     // Why `gateway` cannot store its state. Empty if it can.
 
   // `gateway`, then the others.
   [[nodiscard]] std::vector<const GatewayStatus*> list_gateways() const;

@@ -40,4 +40,4 @@ def check_status():
     return is_correct, "a stored `air off`, or a warning", f"{result.stderr} and {read_status(HTTP_PORT)['problems']}"
 
 
-run_case(check_status, expected_failure="intermittent")
+run_case(check_status)
