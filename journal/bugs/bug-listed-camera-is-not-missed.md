@@ -4,5 +4,5 @@
 - **Symptom:** "OK, 2 of 2" with three cameras listed, and a warning at the site whose viewer requested the third.
 - **Cause:** `camera_count` only issued credentials, and did not reach the gateway's file.
 - **Fix:** `bundle` writes it there, and the status lists each such camera. The confirmation of `air off` does not read it.
-- **Cost:** a new key, which 0.5.0 refuses. A change of the count now changes the gateways' bundles, which reload it.
+- **Cost:** the count is a comment line, because 0.5.0 refuses new keys after a rollback. A change of the count now changes the gateways' bundles, which reload it.
 - **Test:** `ListedMembers.ACameraThatNeverStartedIsAProblemOfItsOwnSite`, `status_misses_listed_camera_and_edge`.

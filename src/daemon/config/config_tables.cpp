@@ -151,9 +151,9 @@ void check_version(const TomlField& document) {
 }
 
 void read_site(const TomlField& table, std::vector<std::string_view> further_keys, GatewayFile& file) {
-  further_keys.insert(further_keys.begin(), {"name", "gateways", "public_addresses", "uplink_mbps", "downlink_mbps",
-                                             "uplink_limit_mbps", "stage", "stage_yaw_deg", "dancer_positions", "dscp",
-                                             "starts_off_air", "local_networks", "camera_count"});
+  further_keys.insert(further_keys.begin(),
+                      {"name", "gateways", "public_addresses", "uplink_mbps", "downlink_mbps", "uplink_limit_mbps",
+                       "stage", "stage_yaw_deg", "dancer_positions", "dscp", "starts_off_air", "local_networks"});
   table.check_table(further_keys);
   GatewayConfig& config = file.gateway;
   config.layout.site_name = read_name(table.get_field("name"));
@@ -161,8 +161,6 @@ void read_site(const TomlField& table, std::vector<std::string_view> further_key
   if (const auto field = table.find_field("public_addresses")) {
     file.addresses.public_addresses = read_addresses(*field, 0);
   }
-  if (const auto field = table.find_field("camera_count"))
-    file.camera_count = static_cast<uint16_t>(field->read_integer(0, kMaxCamerasPerSite));
   if (const auto field = table.find_field("dscp")) file.dscp = static_cast<uint8_t>(field->read_integer(0, 63));
   if (const auto field = table.find_field("starts_off_air")) config.starts_off_air = field->read_boolean();
   config.local_networks = read_networks(table, "local_networks");

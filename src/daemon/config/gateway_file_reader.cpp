@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <cstdlib>
+#include <ranges>
 #include <set>
 
 #include "core/base/error.h"
@@ -44,6 +45,26 @@ void read_peers(const TomlField& document, GatewayFile& file) {
   }
 }
 
+// Reads the comment lines "# Expected: KEY = VALUE". Each keeps its line number for errors.
+void read_expected_members(std::string_view text, const std::filesystem::path& path, GatewayFile& file) {
+  constexpr std::string_view kPrefix = "# Expected: ";
+  std::string fields;
+  for (const auto characters : std::views::split(text, '\n')) {
+    const std::string_view line(characters.begin(), characters.end());
+    if (line.starts_with("# Expected: camera_count = ") || line.starts_with("# Expected: edges = "))
+      fields += line.substr(kPrefix.size());
+    fields += '\n';
+  }
+  const toml::table root = parse_toml(fields, path.string());
+  const TomlField table(root, "");
+  if (const auto field = table.find_field("camera_count"))
+    file.camera_count = static_cast<uint16_t>(field->read_integer(0, kMaxCamerasPerSite));
+  for (const TomlField& element : read_optional_array(table, "edges", kMaxListLength)) {
+    if (!parse_stream_name(file.edge_names.emplace_back(element.read_string())))
+      element.reject_value("expected SITE/INDEX");
+  }
+}
+
 }  // namespace
 
 GatewayFile load_gateway_file(const std::filesystem::path& path) {
@@ -58,11 +79,8 @@ GatewayFile parse_gateway_file(std::string_view text, const std::filesystem::pat
   check_version(document);
   document.check_table({"version", "gateway", "site", "space", "peers", "cameras", "http", "time"});
   GatewayFile file;
-  read_site(document.get_field("site"), {"edges"}, file);
-  for (const TomlField& element : read_optional_array(document.get_field("site"), "edges", kMaxListLength)) {
-    if (!parse_stream_name(file.edge_names.emplace_back(element.read_string())))
-      element.reject_value("expected SITE/INDEX");
-  }
+  read_site(document.get_field("site"), {}, file);
+  read_expected_members(text, path, file);
   read_gateway(document.get_field("gateway"), context, file);
   if (const auto table = document.find_field("space")) read_space(*table, file.gateway);
   const std::optional<TomlField> time_table = document.find_field("time");

@@ -28,8 +28,6 @@ void append_site(std::string& text, const GatewayFile& file) {
   if (config.uplink_limit) append_field(text, "uplink_limit_mbps", config.uplink_limit->to_mbps());
   text += fmt::format("starts_off_air = {}\n", config.starts_off_air);
   append_field(text, "local_networks", config.local_networks);
-  if (file.camera_count > 0) append_field(text, "camera_count", file.camera_count);
-  append_field(text, "edges", file.edge_names);
   if (file.dscp != 0) append_field(text, "dscp", int{file.dscp});
   append_field(text, "stage", config.layout.stage);
   if (const float yaw = config.layout.stage_yaw_radians; yaw != 0) append_field(text, "stage_yaw_deg", to_degrees(yaw));
@@ -79,6 +77,9 @@ std::string format_gateway_file(const GatewayFile& file) {
   append_field(text, "revocations", file.revocation_file);
   append_field(text, "state_directory", file.state_directory);
   append_site(text, file);
+  // These are comments, because a gateway of 0.5.0 refuses unknown keys, and must read the file after a rollback.
+  if (file.camera_count > 0) append_field(text, "# Expected: camera_count", file.camera_count);
+  append_field(text, "# Expected: edges", file.edge_names);
   append_time(text, file.time);
   append_sites(text, "peers", file.addresses.peers);
   text += format_camera_tables(get_stated_layout(file).cameras,

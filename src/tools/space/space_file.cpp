@@ -49,8 +49,12 @@ class SiteReader {
 
   SiteDescription read_description(const TomlField& table) {
     SiteDescription site{.file = defaults_};
-    read_site(table, {"cameras_file", "cameras", "viewers", "tracks", "serves_browsers", "listen", "time", "http"},
-              site.file);
+    read_site(
+        table,
+        {"camera_count", "cameras_file", "cameras", "viewers", "tracks", "serves_browsers", "listen", "time", "http"},
+        site.file);
+    if (const auto field = table.find_field("camera_count"))
+      site.file.camera_count = static_cast<uint16_t>(field->read_integer(0, kMaxCamerasPerSite));
     read_machine_tables(table, site.file);
     read_poses(table, site.file);
     if (const auto field = table.find_field("serves_browsers")) {

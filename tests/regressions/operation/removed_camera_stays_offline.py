@@ -14,9 +14,9 @@ from harness.clients import make_camera_command, read_status
 def check_problems():
     write_bundles(format_site("nyc", [7400], "camera_count = 2"))
     gateway = start_bundled_gateway("nyc-gateway-0")
-    camera_index = 0 if IS_CONTROL else 1
-    credential = f"bundles/clients/nyc/camera-{camera_index}/credential.pem"
-    camera = start_process(make_camera_command(credential, ["127.0.0.1:7400"], 1000), "camera.log")
+    for index in range(1 if IS_CONTROL else 2):
+        credential = f"bundles/clients/nyc/camera-{index}/credential.pem"
+        camera = start_process(make_camera_command(credential, ["127.0.0.1:7400"], 1000), f"camera-{index}.log")
     time.sleep(5)
     if not IS_CONTROL:
         camera.terminate()

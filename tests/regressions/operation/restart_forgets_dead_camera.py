@@ -4,6 +4,7 @@ Expected: the status still has a problem for the camera. The control has no rest
 """
 
 import time
+from pathlib import Path
 
 from harness.bundled_space import format_site, start_bundled_gateway, write_bundles
 from harness.case import IS_CONTROL, run_case, start_process, wait_until
@@ -14,6 +15,9 @@ ADDRESSES = ["127.0.0.1:7400"]
 
 def check_alarm():
     write_bundles(format_site("nyc", [7400], 'viewers = ["wall"]\ncamera_count = 1'))
+    # Without this line of its file, the gateway knows the camera only from its state directory.
+    path = Path("bundles/gateways/nyc-gateway-0/gateway.toml")
+    path.write_text(path.read_text().replace("# Expected: camera_count = 1\n", ""))
     gateway = start_bundled_gateway("nyc-gateway-0")
     command = make_camera_command("bundles/clients/nyc/camera-0/credential.pem", ADDRESSES, 1000)
     camera = start_process(command, "camera.log")
