@@ -130,13 +130,15 @@ TEST(ListedMembers, ACameraThatNeverStartedIsAProblemOfItsOwnSite) {
               ElementsAre("camera_offline b: camera 2 is not connected; 1 viewer loses 18% of its view"));
 }
 
-TEST(ListedMembers, OnlyASiteWithASourceIsOffTheAirSinceItsStart) {
+TEST(ListedMembers, AnOriginWithoutSourcesHasNoNoticeOfStartingOffTheAir) {
   GatewayStatus gateway{.is_off_air = true, .is_off_air_since_start = true};
+  EXPECT_THAT(diagnose_air_state(gateway), testing::SizeIs(1));
+  gateway.listed_edge_names = {"eu/0"};
   EXPECT_THAT(diagnose_air_state(gateway), IsEmpty());
   gateway.has_track_source = true;
   EXPECT_THAT(diagnose_air_state(gateway), testing::SizeIs(1));
   gateway.has_track_source = false;
-  add_listed_members(gateway, {.camera_count = 2});
+  add_listed_members(gateway, {.camera_count = 2, .edge_names = {"eu/0"}});
   EXPECT_THAT(describe_faults(diagnose_air_state(gateway), Severity::kNotice),
               ElementsAre("off_air : the site is off the air"));
 }
