@@ -14,11 +14,12 @@ struct RoutedTrack {
   float unconfirmed_rate = 0;
   float frame_size = 0;
   float keyframe_excess = 0;
-  bool needs_previous_track = false;  // It is the next layer of the track at index - 1.
-  PerSite<float> values{};            // 0 for a site that does not request the track.
-  PerSite<float> join_costs{};        // Negative for a site that shows the track.
-  PerSite<float> budgets_ms{};        // From the frame's publication to the site's deadline.
-  PerSite<bool> is_reviewed{};        // Whether the search considers changing the site's position.
+  // Whether the site also requests the layer below, which is the track at index - 1. If not, the auction delivers that.
+  PerSite<bool> needs_previous_track{};
+  PerSite<float> values{};      // 0 for a site that does not request the track.
+  PerSite<float> join_costs{};  // Negative for a site that shows the track.
+  PerSite<float> budgets_ms{};  // From the frame's publication to the site's deadline.
+  PerSite<bool> is_reviewed{};  // Whether the search considers changing the site's position.
   SiteTree tree;
 };
 

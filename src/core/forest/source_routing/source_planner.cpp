@@ -103,7 +103,10 @@ void SourcePlanner::update_plan(TimePoint now, SpaceModel& model, const Catalog&
     RoutedTrack& track = tracks.emplace_back(
         make_routed_track(static_cast<uint16_t>(tracks.size()), descriptor, size.delta_size * size.growth_factor));
     track.unconfirmed_rate = track.rate * (1 - (1 / size.growth_factor));
-    track.needs_previous_track = requests.contains(make_track_id(id.get_stream(), id.layer - 1));
+    if (const auto lower = requests.find(make_track_id(id.get_stream(), id.layer - 1)); lower != requests.end()) {
+      std::ranges::transform(lower->second, track.needs_previous_track.begin(),
+                             [](const LayerRequest& request) { return request.value.get_value() > 0; });
+    }
     prepare_track(now, model, id, descriptor, track_requests, track);
   }
   TreeSearch search(model.get_load(), tracks, random_);
@@ -147,7 +150,7 @@ PerSite<float> SourcePlanner::add_refusals(TimePoint now, const SpaceModel& mode
     for (SiteIndex site = 0; site < model.get_load().get_site_count(); ++site) {
       if (track.values[site] <= 0 || (track.values[site] < kMaxEdgeValue) != is_for_edges) continue;
       const std::pair key(id, model.get_site_id(site));
-      if (track.needs_previous_track && !tracks[track.index - 1].tree.contains(site)) {
+      if (track.needs_previous_track[site] && !tracks[track.index - 1].tree.contains(site)) {
         const auto lower = refusals_.find({make_track_id(id.get_stream(), id.layer - 1), key.second});
         if (lower != refusals_.end()) refusals_[key] = {track_requests[site], lower->second.status, now};
         continue;

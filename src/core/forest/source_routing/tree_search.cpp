@@ -24,6 +24,13 @@ SiteTree remove_subtree(const SiteTree& tree, SiteIndex root) {
   return tree.select_paths([&](SiteIndex site) { return !tree.is_in_subtree(site, root); });
 }
 
+// Whether a site of `before` has another parent in `after`, or none.
+bool moves_any_site(const SiteTree& before, const SiteTree& after, SiteIndex site_count) {
+  return std::ranges::any_of(std::views::iota(SiteIndex{0}, site_count), [&](SiteIndex site) {
+    return before.contains(site) && after.get_parent(site) != before.get_parent(site);
+  });
+}
+
 float get_budget_ms(const RoutedTrack& track, SiteIndex site) {
   return track.values[site] > 0 ? track.budgets_ms[site] : std::ranges::max(track.budgets_ms);
 }
@@ -60,9 +67,7 @@ TreeSearch::TreeSearch(SpaceLoad& load, std::span<RoutedTrack> tracks, Random& r
       if (track.values[site] > 0 && track.values[site] < kMaxEdgeValue)
         edge_requests_.push_back({&track, site, std::exchange(track.values[site], 0), track.tree});
     }
-    const auto has_use = [&](SiteIndex site) {
-      return track.values[site] > 0 && (!track.needs_previous_track || tracks_[track.index - 1].tree.contains(site));
-    };
+    const auto has_use = [&](SiteIndex site) { return track.values[site] > 0 && !lacks_lower_layer(track, site); };
     apply_step({track.index, track.tree.select_paths(has_use)});
   }
 }
@@ -136,6 +141,8 @@ void TreeSearch::improve_trees() {
 
 void TreeSearch::add_edge_requests() {
   load_.add_edge_copies();
+  may_move_sites_ = false;
+  max_visited_copy_count_ = load_.get_visited_copy_count() + kMaxVisitedCopyCount;
   std::vector<std::pair<float, const EdgeRequest*>> refused_requests;
   for (const EdgeRequest& request : edge_requests_) {
     RoutedTrack& track = *request.track;
@@ -157,13 +164,7 @@ void TreeSearch::add_edge_requests() {
   std::ranges::sort(refused_requests);
   for (const EdgeRequest* request : std::views::values(refused_requests)) {
     if (!has_work_budget()) break;
-    const RoutedTrack& track = *request->track;
-    const std::optional step = find_best_step(track, request->site, 0);
-    const auto is_unmoved = [&](SiteIndex site) {
-      return !track.tree.contains(site) || step->tree.get_parent(site) == track.tree.get_parent(site);
-    };
-    if (step && std::ranges::all_of(std::views::iota(SiteIndex{0}, load_.get_site_count()), is_unmoved))
-      apply_step(*step);
+    improve_position(*request->track, request->site);
   }
 }
 
@@ -246,6 +247,7 @@ std::optional<TreeSearch::Step> TreeSearch::find_best_step(const RoutedTrack& tr
 void TreeSearch::consider_tree(const RoutedTrack& track, const SiteTree& unpruned_tree, BestStep& best) {
   const SiteTree tree = unpruned_tree.select_paths([&](SiteIndex site) { return track.values[site] > 0; });
   if (tree == track.tree || !keeps_layer_order(track, tree)) return;
+  if (!may_move_sites_ && moves_any_site(track.tree, tree, load_.get_site_count())) return;
   const TreeCopies& before = copies_[track.index];
   const TreeCopies after(load_, track, tree);
   const CopyDifference difference(before, after, load_.get_site_count());
@@ -260,16 +262,19 @@ void TreeSearch::consider_tree(const RoutedTrack& track, const SiteTree& unprune
     best = {gross_gain - *cost, tree};
 }
 
+bool TreeSearch::lacks_lower_layer(const RoutedTrack& track, SiteIndex site) const {
+  return track.needs_previous_track[site] && !tracks_[track.index - 1].tree.contains(site);
+}
+
 // A site enters the tree of a layer only after that of the layer below, and leaves them in the opposite order.
 bool TreeSearch::keeps_layer_order(const RoutedTrack& track, const SiteTree& tree) const {
-  const RoutedTrack* lower = track.needs_previous_track ? &tracks_[track.index - 1] : nullptr;
   const size_t next_index = track.index + 1U;
-  const RoutedTrack* upper =
-      next_index < tracks_.size() && tracks_[next_index].needs_previous_track ? &tracks_[next_index] : nullptr;
+  const RoutedTrack* upper = next_index < tracks_.size() ? &tracks_[next_index] : nullptr;
   for (SiteIndex site = 0; site < load_.get_site_count(); ++site) {
     if (tree.contains(site) == track.tree.contains(site) || track.values[site] <= 0) continue;
-    if (tree.contains(site) ? lower != nullptr && !lower->tree.contains(site)
-                            : upper != nullptr && upper->values[site] > 0 && upper->tree.contains(site))
+    if (tree.contains(site) ? lacks_lower_layer(track, site)
+                            : upper != nullptr && upper->needs_previous_track[site] && upper->values[site] > 0 &&
+                                  upper->tree.contains(site))
       return false;
   }
   return true;

@@ -30,7 +30,8 @@ class TreeSearch {
 
   // Changes the tracks' trees, and `load` with them. The work per call is bounded.
   void improve_trees();
-  // Call it once, after improve_trees. It moves no other site. A request keeps its previous path while that is a gain.
+  // Call it once, after improve_trees. It has a work budget of its own, and neither it nor a later find_best_step moves
+  // another site. A request keeps its previous path while that is a gain.
   void add_edge_requests();
 
   [[nodiscard]] const TreeCopies& get_copies(const RoutedTrack& track) const { return copies_[track.index]; }
@@ -60,6 +61,7 @@ class TreeSearch {
                       BestStep& best_shared);
   void consider_idle_path(const RoutedTrack& track, SiteIndex site, BestStep& best);
   void consider_tree(const RoutedTrack& track, const SiteTree& tree, BestStep& best);
+  [[nodiscard]] bool lacks_lower_layer(const RoutedTrack& track, SiteIndex site) const;
   [[nodiscard]] bool keeps_layer_order(const RoutedTrack& track, const SiteTree& tree) const;
   float apply_step(const Step& step);
   float improve_position(const RoutedTrack& track, SiteIndex site);
@@ -72,6 +74,7 @@ class TreeSearch {
   std::vector<EdgeRequest> edge_requests_;
   std::vector<Step> undo_steps_;
   size_t max_visited_copy_count_ = 0;
+  bool may_move_sites_ = true;  // Until add_edge_requests.
 };
 
 }  // namespace viewcast

@@ -92,6 +92,28 @@ TEST_F(TreeSearchTest, ARequestForEdgesKeepsItsPathUntilAViewerNeedsTheUplink) {
   EXPECT_EQ(format_tree(1), "0--");
 }
 
+TEST_F(TreeSearchTest, ARequestForEdgesIsServedAfterTheViewersHaveUsedTheWorkBudget) {
+  for (SiteNetwork& site : sites_) {
+    site.uplink.rate = site.downlink.rate = 10'000 * kRate;
+    for (QueueCapacity& link : site.links) link.rate *= 100;
+  }
+  for (int index = 0; index < 600; ++index) add_track({0, 1, 1});
+  add_track({0, 0, 0, kMaxEdgeValue / 10});
+  run_plans();
+  EXPECT_EQ(format_tree(600), "--0");
+}
+
+TEST_F(TreeSearchTest, ARequestForEdgesIsServedAlthoughItsBestPathWouldMoveAViewer) {
+  sites_[0].delays_ms[1] = 250;
+  sites_[0].delays_ms[2] = sites_[2].delays_ms[1] = 1;
+  RoutedTrack& track = add_track({0, 1, 0, kMaxEdgeValue / 10}, 400);
+  track.is_reviewed[1] = false;
+  track.tree.set_parent(1, 0);
+  run_plans();
+  EXPECT_EQ(tracks_[0].tree.get_parent(1), 0);
+  EXPECT_TRUE(tracks_[0].tree.contains(3));
+}
+
 TEST_F(TreeSearchTest, ShedsALargeOverloadInPlansOfBoundedWork) {
   for (int index = 0; index < 400; ++index) {
     const float value = 1 + (static_cast<float>(index) / 400);
@@ -172,7 +194,7 @@ TEST_F(TreeSearchTest, OverloadsARelayOnlyToDisplaceALowerValue) {
 
 TEST_F(TreeSearchTest, SendsALayerOnlyWithTheOneBelow) {
   add_track({0, 1, 1}).budgets_ms[2] = 10;
-  add_track({0, 1, 1}).needs_previous_track = true;
+  add_track({0, 1, 1}).needs_previous_track.fill(true);
   run_plans();
   EXPECT_EQ(format_tree(0), "0--");
   EXPECT_EQ(format_tree(1), "0--");

@@ -24,4 +24,4 @@ def check_top_layer():
     return whole_count >= 135, "135 of 150 frames with three layers", f"{whole_count} of {len(frames)}"
 
 
-run_case(check_top_layer, expected_failure="deterministic")
+run_case(check_top_layer)
