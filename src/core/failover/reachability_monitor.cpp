@@ -66,7 +66,9 @@ ReachabilityMonitor::ReachabilityMonitor(GatewayContext& context, const Neighbor
 
 void ReachabilityMonitor::add_peer(TimePoint now, PeerId peer) {
   const Peer& entry = context_.peers.at(peer);
-  if (entry.is_client() && !entry.is_edge()) {
+  if (entry.is_edge()) {
+    edges_[peer] = {.connect_time = now};
+  } else if (entry.is_client()) {
     clients_[peer] = {.is_camera = entry.kind == PeerKind::kCamera,
                       .is_guest = entry.identity.limits != ViewerLimits{},
                       .connect_time = now};
@@ -81,6 +83,7 @@ void ReachabilityMonitor::add_peer(TimePoint now, PeerId peer) {
 
 void ReachabilityMonitor::remove_peer(PeerId peer) {
   if (const auto client = clients_.extract(peer); client && client.mapped().is_counted_viewer()) --viewer_count_;
+  edges_.erase(peer);
   if (std::erase(remote_gateways_, peer) > 0 && remote_gateways_.empty()) reconnect_time_ = kNever;
   if (peer == nearest_gateway_) nearest_gateway_ = PeerId::kNone;
   if (peer == second_nearest_gateway_) second_nearest_gateway_ = PeerId::kNone;
@@ -135,6 +138,7 @@ void ReachabilityMonitor::compare_reachability(TimePoint now, const std::optiona
     comparison_start_time_ = now;
     site_timer_.expire_now();
     for (Client& client : std::views::values(clients_)) client.evidence = {.send_time = now - 1us};
+    for (Client& edge : std::views::values(edges_)) edge.evidence = {.send_time = now - 1us};
   }
   is_comparing_ = may_be_better;
   if (!may_be_better) {
@@ -167,8 +171,8 @@ bool ReachabilityMonitor::check_missing_clients(TimePoint now, const std::option
     missing_kind_start_time_ = kNever;
     return false;
   }
-  Reachability reached;
-  bool has_any_client_packet = false;
+  bool has_any_client_packet = has_recent_edge_packet(now, now);
+  Reachability reached{.viewer_count = has_any_client_packet ? 1U : 0U};
   for (const auto& [peer, client] : clients_) {
     if (!has_recent_client_packet(now, peer)) continue;
     has_any_client_packet = true;
@@ -216,8 +220,15 @@ bool ReachabilityMonitor::has_recent_client_packet(TimePoint now, PeerId peer) c
   return now - context_.transport.get_last_receive_time(peer) < kClientHeartbeatInterval * 5 / 2;
 }
 
+bool ReachabilityMonitor::has_recent_edge_packet(TimePoint now, TimePoint max_connect_time) const {
+  return std::ranges::any_of(edges_, [&](const auto& entry) {
+    return entry.second.connect_time <= max_connect_time && has_recent_client_packet(now, entry.first);
+  });
+}
+
 Reachability ReachabilityMonitor::estimate_upper_bound(TimePoint now) const {
   Reachability bound{.reaches_other_sites = !remote_gateways_.empty()};
+  if (has_recent_edge_packet(now, now - kMaxConnectionSkew)) ++bound.viewer_count;
   for (const auto& [peer, client] : clients_) {
     if (!client.is_guest && has_recent_client_packet(now, peer) && now >= client.connect_time + kMaxConnectionSkew)
       count_client(bound, client.is_camera);
@@ -244,7 +255,17 @@ Reachability ReachabilityMonitor::measure_clients(TimePoint now) {
     if (!client.is_camera && (is_reached || has_recent_client_packet(now, peer))) ++pinged_viewer_count;
   }
   if (reachability.viewer_count > 0 || has_recent_acknowledgement) reachability.viewer_count += unpinged_viewer_count;
+  if (check_edges(now)) ++reachability.viewer_count;
   return reachability;
+}
+
+// Returns whether any edge is reached. The edges after the first that is are not pinged.
+bool ReachabilityMonitor::check_edges(TimePoint now) {
+  for (auto& [peer, edge] : edges_) {
+    if (is_comparing_ && now < edge.connect_time + kMaxConnectionSkew) continue;
+    if (check_client(now, peer, edge)) return true;
+  }
+  return false;
 }
 
 // Returns whether the client is reached, and pings it so that the reply arrives before it would not be.

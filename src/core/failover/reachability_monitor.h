@@ -22,7 +22,8 @@
 // as they acknowledge heartbeats. Two counts are equal if they differ by less than a quarter, or if both are large: a
 // busy gateway reads replies later than its idle standby, and an overloaded one accepts fewer sessions.
 //
-// Guests do not count, because one could force takeovers by choosing its gateway.
+// Guests do not count, because one could force takeovers by choosing its gateway. All edges together count as one
+// viewer, since an edge that reaches the active gateway can feed the others.
 //
 // A peer that is gone answers neither gateway, and one that returns answers both within the confirmation time. And
 // reachability is totally ordered, so two gateways with different faults do not replace each other in turn.
@@ -91,7 +92,9 @@ class ReachabilityMonitor {
   [[nodiscard]] Duration get_allowance() const {
     return context_.is_serving() ? context_.failure_detector.get_allowance() : 0us;
   }
+  [[nodiscard]] bool has_recent_edge_packet(TimePoint now, TimePoint max_connect_time) const;
   Reachability measure_clients(TimePoint now);
+  bool check_edges(TimePoint now);
   bool check_client(TimePoint now, PeerId peer, Client& client);
   bool check_other_sites(TimePoint now);
   [[nodiscard]] bool has_standby_path(TimePoint now) const;
@@ -115,6 +118,7 @@ class ReachabilityMonitor {
   TimePoint reconnect_time_ = kDistantPast;
   TimePoint comparison_start_time_ = kDistantPast;
   std::map<PeerId, Client> clients_;
+  std::map<PeerId, Client> edges_;
   size_t viewer_count_ = 0;  // Of clients_, without guests.
   std::vector<PeerId> remote_gateways_;
   Evidence site_evidence_;  // Over all of remote_gateways_.

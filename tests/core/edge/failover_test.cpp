@@ -48,6 +48,23 @@ TEST(EdgeFailover, EdgesFollowATakeoverAtTheOrigin) {
   EXPECT_EQ(run.get_edge_status(kEdgeSiteIndex, 0).parent_name, "gateway hub/1");
 }
 
+TEST(EdgeFailover, TheOriginsStandbyTakesOverIfOnlyItReachesTheEdges) {
+  using Direction = scenario::CutGateway::Direction;
+  for (const Direction direction : {Direction::kBoth, Direction::kOutgoing, Direction::kIncoming}) {
+    Scenario scenario = make_show_scenario();
+    for (const int edge_index : {0, 1}) {
+      scenario.events.push_back({.time_s = 4,
+                                 .action = scenario::CutGateway{.site_index = kRelayIndex,
+                                                                .gateway_index = 0,
+                                                                .direction = direction,
+                                                                .peer_gateway = {{kEdgeSiteIndex, edge_index}}}});
+    }
+    AudienceRun run(scenario);
+    EXPECT_LT(run.finish_audience_run().audience_scores->blank_ms.max, 1000);
+    EXPECT_EQ(run.get_edge_status(kEdgeSiteIndex, 0).parent_name, "gateway hub/1");
+  }
+}
+
 TEST(EdgeFailover, SpectatorsMoveToAFallbackSiteWhenTheirsIsLost) {
   Scenario scenario = make_show_scenario();
   const size_t fallback_index = add_edge_site(scenario, "us", 1, {kRelayIndex, kEdgeSiteIndex});

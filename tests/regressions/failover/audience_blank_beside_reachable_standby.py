@@ -30,4 +30,4 @@ def check_recovery():
     return gap_s < 10, "frames again within 10 s", f"a gap of {gap_s} s"
 
 
-run_case(check_recovery, expected_failure="intermittent")
+run_case(check_recovery)
