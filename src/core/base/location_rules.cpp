@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "core/base/gateway_subnet.h"
+
 namespace viewcast {
 namespace {
 
@@ -12,20 +14,13 @@ constexpr std::array kPrivateNetworks{
     IpNetwork::from_ipv4(0xC0A80000, 16),        IpNetwork::from_ipv4(0xA9FE0000, 16),
     IpNetwork{.ip = {0xFC}, .prefix_length = 7}, IpNetwork{.ip = {0xFE, 0x80}, .prefix_length = 10}};
 
-// The usual size of one LAN: /24 in IPv4, /64 in IPv6. The /64 of "::" and of "::1" contains all of mapped IPv4.
-bool is_in_same_subnet(const SocketAddress& first, const SocketAddress& second) {
-  const IpNetwork subnet{.ip = first.ip, .prefix_length = first.is_ipv4() ? IpNetwork::kIpv4PrefixOffset + 24U : 64U};
-  return first.is_ipv4() == second.is_ipv4() && subnet.contains_address(second);
-}
-
 bool is_in_networks(const SocketAddress& address, std::span<const IpNetwork> networks) {
   return std::ranges::any_of(networks, [&](const IpNetwork& network) { return network.contains_address(address); });
 }
 
 bool is_lan_address(const SocketAddress& address, std::span<const SocketAddress> lan_addresses) {
   return is_loopback_address(address) || is_in_networks(address, kPrivateNetworks) ||
-         std::ranges::any_of(lan_addresses,
-                             [&](const SocketAddress& gateway) { return is_in_same_subnet(gateway, address); });
+         is_in_gateway_subnet(address, lan_addresses);
 }
 
 }  // namespace

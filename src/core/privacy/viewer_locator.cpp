@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/base/gateway_subnet.h"
 #include "core/base/location_rules.h"
 
 namespace viewcast {
@@ -13,6 +14,8 @@ constexpr Duration kMinProbeInterval = 40ms;
 constexpr Duration kMaxProbeInterval = 700ms;
 // Few probes are fast enough on a busy Wi-Fi, so evidence that is about to expire needs many.
 constexpr Duration kMaxRenewalInterval = 50ms;
+// A path through the uplink is never measured this much faster than the uplink itself.
+constexpr double kMinLanToUplinkRatio = 1.5;
 
 bool has_lan_delay(const PathStatus& path) {
   return path.one_way_delay + path.inbound_delay <= LanEvidence::kMaxRoundTripTime;
@@ -68,9 +71,13 @@ void ViewerLocator::update_viewer(TimePoint now, PeerId peer, Viewer& viewer) {
       viewer.undecided_end_time = now + kMaxUndecidedDuration;
     if (now < viewer.undecided_end_time) location = Location::kUndecided;
     if (viewer.evidence.is_valid_at(now)) location = Location::kInside;
-    if (location == Location::kOutside && has_lan_delay(context_.transport.get_path_status(peer)))
-      viewer.lan_delay_time = now;
-    is_on_lan = now < viewer.lan_delay_time + LanEvidence::kSampleLifetime;
+    if (location == Location::kOutside) {
+      const PathStatus path = context_.transport.get_path_status(peer);
+      if (has_lan_delay(path)) viewer.lan_delay_time = now;
+      is_on_lan = now < viewer.lan_delay_time + LanEvidence::kSampleLifetime &&
+                  (path.capacity > context_.transport.get_uplink_capacity() * kMinLanToUplinkRatio ||
+                   (!is_loopback_address(address) && is_in_gateway_subnet(address, config.lan_addresses)));
+    }
     start_due_probe(now, peer, viewer);
   }
   const bool was_outside = std::exchange(viewer.location, location) == Location::kOutside;

@@ -5,9 +5,10 @@
 // - a loopback or private address, or one in the subnet of a gateway;
 // - LanEvidence from that address. The round trip reveals a VPN or a tunnel, whose addresses are private too.
 //
-// On a busy Wi-Fi few round trips are that short, but the minimum delays of the two directions still show that the path
-// stays in the site. That is too little for privacy, since it relies on the viewer's clock, and enough to spare the
-// uplink.
+// On a busy Wi-Fi few round trips are that short, but the minimum delays of the two directions still are. That is too
+// little for privacy, since it relies on the viewer's clock. It is enough to spare the uplink if the path is also
+// faster than the uplink, or the address is in a gateway's subnet. A near tunnel has the same delays, and neither of
+// these.
 #pragma once
 
 #include <map>
