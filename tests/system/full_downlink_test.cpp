@@ -75,5 +75,25 @@ TEST_F(FullDownlinkTest, KeyFramesAndRateStepsOfSeveralSendersRarelyOverflowItsQ
   EXPECT_GT(quality, 0.56);
 }
 
+using LongerRoutesTest = SystemTest;
+
+// Three sites send 14.4 Mbps through a downlink of 18 Mbps, and all their routes become 45 ms longer at once.
+TEST_F(LongerRoutesTest, AStepInTheDelayOfEveryPathIsNoFullDownlink) {
+  scenario_ = scenario::make_mesh_scenario(4);
+  scenario_.stream = {.mbps = 4.8, .layers = {{0.48, 0.25}, {4.32, 1}}};
+  scenario_.sites[3].downlink_mbps = 18;
+  add_viewer(scenario_, 3, {"a/0", "b/0", "c/0"});
+  for (size_t index = 0; index < scenario_.links.size(); ++index) {
+    const double delay_ms = scenario_.links[index].settings.delay_ms = 20 + (7 * static_cast<double>(index));
+    if (scenario_.links[index].site_indexes[1] == 3)
+      add_link_change(4, &scenario::LinkSettings::delay_ms, delay_ms + 45, index);
+  }
+  for (int seed = 1; seed <= 2; ++seed) {
+    scenario_.seed = seed;
+    run_scenario(15);
+    EXPECT_GT(get_quality(11, 14), 0.97) << "seed " << seed;
+  }
+}
+
 }  // namespace
 }  // namespace viewcast

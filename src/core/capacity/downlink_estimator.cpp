@@ -82,6 +82,7 @@ void DownlinkEstimator::record_transit_time(TimePoint now, PeerId peer, SiteId s
   flow.transit_minimum.add_value(now, transit_time);
   flow.base_transit_time.add_value(now, transit_time, is_every_path_late(now));
   const BaseTransitTime& base = flow.base_transit_time;
+  if (base.get_base() - flow.transit_minimum.get_minimum() >= kStandingDelay) record_longer_route(now, flow);
   if (transit_time - flow.transit_time > std::max(2 * kStandingDelay, flow.transit_time - base.get_base()))
     flow.step_time = now;
   // Until its window has passed a step, the floor still moves through the levels that preceded the step.
@@ -107,8 +108,12 @@ void DownlinkEstimator::record_transit_time(TimePoint now, PeerId peer, SiteId s
   if (other_late_count_ < 2) return;
   // The queue that follows a decrease of the capacity says nothing about bursts.
   const bool is_busy = frame_rate_ > capacity_ * kBusyUtilization && now - decrease_time_ > kLongWindow;
-  if (is_busy && (queue_delay >= kLongQueueDelay || standing_lost_count_ >= kMinPacketCount / 2))
+  if (is_busy && standing_lost_count_ >= kMinPacketCount / 2) {
     headroom_.record_congestion(now);
+    headroom_.confirm_congestion();
+  } else if (is_busy && queue_delay >= kLongQueueDelay && !is_every_path_late(now)) {
+    headroom_.record_congestion(now);
+  }
   if (now - standing_start_time_ < kTimestampInterval) return;
   const BitRate rate =
       BitRate::from_transfer(static_cast<double>(byte_count_ - standing_start_byte_count_), now - standing_start_time_);
@@ -123,11 +128,24 @@ void DownlinkEstimator::record_transit_time(TimePoint now, PeerId peer, SiteId s
   restart_standing_queue(now);
 }
 
+// A delay that has stayed constant for seconds, while the arrivals left the estimate unused, was no queue. The rates
+// that were measured during that delay were only those of the admitted streams.
+void DownlinkEstimator::record_longer_route(TimePoint now, DownlinkFlow& flow) {
+  flow.transit_minimum.reset_minimum(flow.base_transit_time.get_base());
+  if (is_every_path_late(now) && mean_rate_ < capacity_ * kBusyUtilization)
+    set_capacity(std::max(capacity_, std::min(unqueued_capacity_, configured_capacity_)));
+}
+
 void DownlinkEstimator::record_queue_delay(TimePoint now, PeerId peer, Duration delay, bool is_varying) {
   late_delay_ = delay;
   has_late_delay_varied_ = delay >= kStandingDelay && (has_late_delay_varied_ || is_varying);
   late_peer_ = late_start_time_ == kNever || peer == late_peer_ ? peer : PeerId::kNone;
   late_start_time_ = delay >= kStandingDelay ? std::min(late_start_time_, now) : kNever;
+  if (late_start_time_ == kNever) {
+    headroom_.confirm_congestion();
+    unqueued_capacity_ = capacity_;
+  }
+  if (is_every_path_late(now)) headroom_.withdraw_congestion();
 }
 
 void DownlinkEstimator::set_configured_capacity(BitRate capacity) {

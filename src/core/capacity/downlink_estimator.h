@@ -59,6 +59,7 @@ class DownlinkEstimator {
   void close_bin(TimePoint now);
   void close_epoch(TimePoint now);
   void recover_capacity();
+  void record_longer_route(TimePoint now, DownlinkFlow& flow);
   void record_queue_delay(TimePoint now, PeerId peer, Duration delay, bool is_varying);
   [[nodiscard]] bool is_every_path_late(TimePoint now) const;
   void restart_standing_queue(TimePoint now);
@@ -105,6 +106,7 @@ class DownlinkEstimator {
   // The run of late packets, which unlike the one above no gap in arrivals ends.
   TimePoint late_start_time_ = kNever;
   Duration late_delay_{};
+  BitRate unqueued_capacity_;  // The estimate before that run.
   bool has_late_delay_varied_ = false;  // Otherwise all routes may have become longer.
   PeerId late_peer_ = PeerId::kNone;    // kNone once a second peer has been late.
 };
