@@ -63,5 +63,6 @@ Six are the same. On 12 more seeds of each of the other two schedules, both vers
 | Seed 301391 | After a link's two delays swap, streams are refused as `unsynchronized` without a cause | 2 | 3 |
 | `invariant.useless_layer_301528` | A site receives a layer without the one below | 7 | 6 |
 
-The second is an expected failure. The first breaks a safety rule, which no stored schedule may, so it has no test. It is open, and
-`search-faults --first-seed 301391 --count 1` shows it.
+The second is an expected failure. The first breaks a safety rule, which no stored schedule may, so its test is the case
+`swapped_delays_are_called_unsynchronized`. The refusal states `clock_error` with 59 ms, which the checker rejects because no clock of the scenario has a fault. The
+gateway cannot know that: [a swap has the packet times of a shared pause](bugs/bug-route-changes-that-match-clock-faults.md), after which that refusal is true. No fix was tried.

@@ -100,6 +100,8 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [A long gap stalled a reliable subscription that had no live packets](bug-long-gap-stalls-subscription-without-live-route.md)
 - [A damaged MP3 file, or a WAV file of over 4 GiB, was cut short without a message](bug-long-or-damaged-piece-is-cut-short.md)
 - [An outage of 10 minutes or a power cut hid a publisher's last messages, without a gap](bug-long-outage-or-power-cut-hides-last-messages.md)
+- [A site never got a top layer above a layer of the auction](bug-top-layer-never-planned-above-auction-layer.md)
+- [A source left the audience's upper layers unplanned](bug-audience-layer-is-never-planned.md)
 - [Longer routes are taken for a full downlink](bug-longer-routes-raise-downlink-headroom.md)
 - [a gap is `lost` although another gateway has the messages](bug-lost-gap-ignores-other-caches.md)
 - [`merge` dropped audio after a read error](bug-merge-drops-audio-after-read-error.md)
