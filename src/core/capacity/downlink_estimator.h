@@ -106,7 +106,7 @@ class DownlinkEstimator {
   // The run of late packets, which unlike the one above no gap in arrivals ends.
   TimePoint late_start_time_ = kNever;
   Duration late_delay_{};
-  BitRate unqueued_capacity_;  // The estimate before that run.
+  BitRate unqueued_capacity_;           // The estimate before that run.
   bool has_late_delay_varied_ = false;  // Otherwise all routes may have become longer.
   PeerId late_peer_ = PeerId::kNone;    // kNone once a second peer has been late.
 };

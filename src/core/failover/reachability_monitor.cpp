@@ -29,6 +29,16 @@ constexpr Duration kStandbyReplyTimeout = 1s;
 constexpr size_t kPingedViewerCount = 8;
 // A standby's heartbeat, the viewer's next one, and the loss of either.
 constexpr Duration kUnpingedViewerTimeout = 4 * kClientHeartbeatInterval;
+// The first entry of Reachability::sites if the gateway reaches an edge.
+constexpr SiteId kAnyEdge = SiteId::kNone;
+
+bool reaches_edge(const Reachability& reachability) {
+  return !reachability.sites.empty() && reachability.sites.front() == kAnyEdge;
+}
+
+std::span<const SiteId> get_gateway_sites(const Reachability& reachability) {
+  return std::span(reachability.sites).subspan(reaches_edge(reachability) ? 1 : 0);
+}
 
 bool are_similar_counts(uint64_t first_count, uint64_t second_count) {
   const auto [min_count, max_count] = std::minmax(first_count, second_count);
@@ -95,7 +105,7 @@ void ReachabilityMonitor::advance(TimePoint now, const std::optional<Reachabilit
   is_replacement_due_ = false;
   if (!poll_timer_.poll_expiry(now)) return;
   ping_nearest_gateway(now);
-  missing_sites_.advance(now, active_reachability ? active_reachability->sites : std::span<const SiteId>(),
+  missing_sites_.advance(now, active_reachability ? get_gateway_sites(*active_reachability) : std::span<const SiteId>(),
                          remote_gateways_);
   declines_takeover_ = check_missing_clients(now, active_reachability);
   compare_reachability(now, active_reachability);
@@ -107,7 +117,7 @@ void ReachabilityMonitor::advance(TimePoint now, const std::optional<Reachabilit
   if (!reachability_) site_evidence_.acknowledgement_time = now;
   reachability_ = measure_clients(now);
   reachability_->reaches_other_sites = check_other_sites(now);
-  reachability_->sites = neighbors_.get_reached_sites(now);
+  std::ranges::copy(neighbors_.get_reached_sites(now), std::back_inserter(reachability_->sites));
   if (reachability_->reaches_other_sites) return;
   isolation_time_ = now;
   if (has_declining_standbys_ &&
@@ -126,11 +136,12 @@ uint8_t ReachabilityMonitor::count_unreached_client_kinds(TimePoint now) const {
 }
 
 void ReachabilityMonitor::compare_reachability(TimePoint now, const std::optional<Reachability>& active_reachability) {
-  const auto is_better_than = [this](Reachability own, const Reachability& other) {
+  const auto is_better_than = [&](Reachability own, const Reachability& other) {
     if (has_large_audience() && are_similar_counts(own.viewer_count, other.viewer_count))
       own.viewer_count = other.viewer_count;
-    return missing_sites_.reaches_more_sites() ? !is_better_reachability(other, own)
-                                               : is_better_reachability(own, other);
+    const bool adds_edge = reaches_edge(own) && !reaches_edge(other) && reaches_all_sites(now, other.sites);
+    return missing_sites_.reaches_more_sites() || adds_edge ? !is_better_reachability(other, own)
+                                                            : is_better_reachability(own, other);
   };
   const bool may_be_better = active_reachability && is_better_than(estimate_upper_bound(now), *active_reachability);
   if (may_be_better && !is_comparing_) {
@@ -171,8 +182,8 @@ bool ReachabilityMonitor::check_missing_clients(TimePoint now, const std::option
     missing_kind_start_time_ = kNever;
     return false;
   }
-  bool has_any_client_packet = has_recent_edge_packet(now, now);
-  Reachability reached{.viewer_count = has_any_client_packet ? 1U : 0U};
+  Reachability reached;
+  bool has_any_client_packet = false;
   for (const auto& [peer, client] : clients_) {
     if (!has_recent_client_packet(now, peer)) continue;
     has_any_client_packet = true;
@@ -181,8 +192,9 @@ bool ReachabilityMonitor::check_missing_clients(TimePoint now, const std::option
   const bool lacks_cameras = active_reachability->camera_count > 0 && reached.camera_count == 0;
   const bool lacks_viewers = active_reachability->viewer_count > 0 && reached.viewer_count == 0;
   missing_kind_start_time_ = lacks_cameras || lacks_viewers ? std::min(missing_kind_start_time_, now) : kNever;
-  return active_reachability->sites.size() <= 1 && ((lacks_cameras && lacks_viewers && !has_any_client_packet) ||
-                                                    now >= missing_kind_start_time_ + kMaxConnectionSkew);
+  return get_gateway_sites(*active_reachability).size() <= 1 &&
+         ((lacks_cameras && lacks_viewers && !has_any_client_packet) ||
+          now >= missing_kind_start_time_ + kMaxConnectionSkew);
 }
 
 bool ReachabilityMonitor::has_recent_reply(TimePoint now, PeerId peer, Duration timeout) const {
@@ -220,15 +232,19 @@ bool ReachabilityMonitor::has_recent_client_packet(TimePoint now, PeerId peer) c
   return now - context_.transport.get_last_receive_time(peer) < kClientHeartbeatInterval * 5 / 2;
 }
 
-bool ReachabilityMonitor::has_recent_edge_packet(TimePoint now, TimePoint max_connect_time) const {
-  return std::ranges::any_of(edges_, [&](const auto& entry) {
-    return entry.second.connect_time <= max_connect_time && has_recent_client_packet(now, entry.first);
+bool ReachabilityMonitor::reaches_all_sites(TimePoint now, std::span<const SiteId> sites) const {
+  return std::ranges::all_of(sites, [&](SiteId site) {
+    const PeerId peer = neighbors_.find_active_gateway(site);
+    return peer != PeerId::kNone && context_.transport.get_acknowledged_send_time(peer) > now - kIdleSiteTimeout;
   });
 }
 
 Reachability ReachabilityMonitor::estimate_upper_bound(TimePoint now) const {
   Reachability bound{.reaches_other_sites = !remote_gateways_.empty()};
-  if (has_recent_edge_packet(now, now - kMaxConnectionSkew)) ++bound.viewer_count;
+  const auto has_recent_packet = [&](const auto& edge) {
+    return has_recent_client_packet(now, edge.first) && now >= edge.second.connect_time + kMaxConnectionSkew;
+  };
+  if (std::ranges::any_of(edges_, has_recent_packet)) bound.sites = {kAnyEdge};
   for (const auto& [peer, client] : clients_) {
     if (!client.is_guest && has_recent_client_packet(now, peer) && now >= client.connect_time + kMaxConnectionSkew)
       count_client(bound, client.is_camera);
@@ -255,7 +271,7 @@ Reachability ReachabilityMonitor::measure_clients(TimePoint now) {
     if (!client.is_camera && (is_reached || has_recent_client_packet(now, peer))) ++pinged_viewer_count;
   }
   if (reachability.viewer_count > 0 || has_recent_acknowledgement) reachability.viewer_count += unpinged_viewer_count;
-  if (check_edges(now)) ++reachability.viewer_count;
+  if (check_edges(now)) reachability.sites = {kAnyEdge};
   return reachability;
 }
 

@@ -22,8 +22,8 @@
 // as they acknowledge heartbeats. Two counts are equal if they differ by less than a quarter, or if both are large: a
 // busy gateway reads replies later than its idle standby, and an overloaded one accepts fewer sessions.
 //
-// Guests do not count, because one could force takeovers by choosing its gateway. All edges together count as one
-// viewer, since an edge that reaches the active gateway can feed the others.
+// Guests do not count, because one could force takeovers by choosing its gateway. Whether any edge is reached decides
+// only between gateways that are otherwise equal. One edge suffices, since it can feed the others.
 //
 // A peer that is gone answers neither gateway, and one that returns answers both within the confirmation time. And
 // reachability is totally ordered, so two gateways with different faults do not replace each other in turn.
@@ -92,7 +92,7 @@ class ReachabilityMonitor {
   [[nodiscard]] Duration get_allowance() const {
     return context_.is_serving() ? context_.failure_detector.get_allowance() : 0us;
   }
-  [[nodiscard]] bool has_recent_edge_packet(TimePoint now, TimePoint max_connect_time) const;
+  [[nodiscard]] bool reaches_all_sites(TimePoint now, std::span<const SiteId> sites) const;
   Reachability measure_clients(TimePoint now);
   bool check_edges(TimePoint now);
   bool check_client(TimePoint now, PeerId peer, Client& client);

@@ -1,4 +1,4 @@
-"""Two sites have references of 2 ms and cameras of 30 fps. The one-way delays of 130 and 60 ms between them swap at once.
+"""Two sites have references of 2 ms and cameras of 30 fps. Their one-way delays of 130 and 60 ms swap at once.
 
 Expected: no stream is refused as `unsynchronized`, since no clock or camera has a fault.
 """
