@@ -21,3 +21,6 @@ With the first part alone, steps of 45 and 80 ms cost intra-coded layers at most
 headroom refuses a layer in some runs, also before any step.
 
 **Tests.** `LongerRoutesTest`, and the expected failure `longer_routes_lower_downlink_estimate`.
+
+**Cost.** With this fix and those of the near tunnel, the top layer and the edges' standby, `studio_day` had a `view_quality` of 0.704 instead of 0.703. That is one simulated
+run each, of seed 101 at a fifth of the rate.
