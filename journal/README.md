@@ -182,6 +182,7 @@ their own.
 
 ## Test methods
 
+- [ci-on-8-cores](ci-on-8-cores.md): How CI fits 8 cores
 - [fragile-schedules](fragile-schedules.md): Stored schedules that pass only by their trace
 - [simulator-design](simulator-design.md): How the simulator advances time
 - [link-emulator](link-emulator.md): The link emulator and the launcher

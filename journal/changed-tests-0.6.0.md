@@ -124,3 +124,24 @@ None was found that cannot fail.
 | Sdk.edge_installer (d7c4a10a) | It asserts a reload and then a restart | As strict, for the edge's role. The gateway's role uses the same code |
 | `TakeConvergenceTest` (d7c4a10a) | The last command in both end states; full agreement in 240 of 300 seeds | It is the requested remedy. Up to 60 seeds may still skip the check of agreement. The test is newer than 2e04b4ef |
 | `paused_publisher_loses_messages` (a2331990) | The publisher stops itself between two messages | The same pause and no loss, so the withdrawn track's bug would still show. Narrower: a stop with an accepted but unsent message is no longer exercised |
+
+## a4418248 to 4b0d1a01
+
+Two models that wrote none of the changes read them. Tests that only lost their mark as expected failures, or gained assertions, are omitted.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `.ci/run` | The default run omits `address`, `thread` and `fuzz` | **Weaker.** See [the reason](ci-on-8-cores.md) |
+| The case runner | A harness error fails an intermittent case | Stricter. CTest skips those cases under 16 cores |
+| Sdk.reload | It probes `allowed_hosts` with `/` | Weaker at first, then as strict |
+| `MusicPlayerTest.ARestoredPlayerContinues*` | A lost piece is an error of the status, not an exception | As strict |
+| Sdk.music | M4A and chained Ogg load with their lengths; a text file is refused | As strict |
+| `Browser.take_file`, `scripted_viewer` | A damaged take is no longer "complete"; one notice has a new text | As strict |
+| `short_player_stall_drops_music` | The deadline is 1.8 s instead of 1 s | **A changed limit** of a new case. A unit test covers 0.9 of 1 s |
+| `take_lacks_opening_of_music` | The deadline is 1 s instead of 0.3 s, and cues are checked | Stricter |
+| `ReliableTrackTest.ExpectedFailure*` | They expect exact gaps | Stricter. The power cut has both its old and a new schedule |
+| `DataEpochRecordTest`, `DataSubscriberTest` | Stored epochs do not expire; a late poll gives `lossy` | As strict |
+| The installers' tests | Deliberate widenings pass `--restore-access` | As strict |
+| `reliable_check.cpp` | After a crash of a whole site it accepts a gap of one message | Looser at first. It now accepts one for each publisher, as the reviewer asked |
+| `EdgeBundlesTest.AnAudienceAdds*` | The origin's gateway bundles change | Exact, but **E13 is weaker** |
+| `removed_camera_stays_offline`, `restart_forgets_dead_camera` | The first starts its listed camera; the second removes the list | No verdict |

@@ -5,20 +5,51 @@ network card was tested as hardware, and no unit ran under systemd. The [known i
 
 ## Open, worst first
 
-- **Leaks.** An older space file that is copied without its modification time still restores wider access, and the rest of k3 remains.
-- **Lost data.** An exited publisher's last messages are missed without a gap after an outage of 10 minutes, or if it crashes with all its gateways.
-  `complete_time_us` passes a message whose delay jumps; two fixes failed. Someone who stays in one place is learned as the room.
-- **Caused by the speed work,** and kept because the old bug was worse:
+- **Leaks.** The rest of k3, and a restored disk image on a machine without a newer bundle.
+- **Lost data.** A take is complete without a studio whose gateways were stopped gracefully; it cannot tell that from a studio that is closed. A take lacks a
+  timed cue from over 2 s before it. Someone who stays in one place is learned as the room. `complete_time_us` passes a message whose delay jumps, and
+  [no useful bound exists](bugs/bug-complete-time-passes-delayed-message.md). Messages are missed without a gap if a site loses all its disks, or a publisher never connects.
+- **Caused by fixes,** and kept because the old bug was worse:
   - A refused browser reads `bandwidth` for 20 to 50 s after its edge has failed. It was 4 s, and C11 allows 2.
-  - [Viewers behind a near tunnel take uplink from other studios](bugs/bug-near-tunnel-viewers-take-the-uplink.md) (P8). No test.
-  - [Longer routes raise a downlink's headroom](bugs/bug-longer-routes-raise-downlink-headroom.md), which refuses a layer for up to 60 s. No test.
-  - A reliable subscription that starts in an outage of over 65 s can get a gap for earlier messages. No test.
-- **A refusal without a cause,** which the checker counts as a safety rule: seed 301391, and one of 30,000 joins. Older code shows it on variants of that seed.
-- **Sections 4 and 5** are not started, apart from the clock's step, 4a's studio without poses, and two cases each of 5c and 5d. The pages' finds without a script have no test.
-- **Section 6** is open: a harness error still skips an intermittent case, k60 to k64 are untouched, and CI lacks the lasting and audience searches.
+  - A downlink whose routes all lengthen refuses layers for up to 6 s, formerly 60.
+  - FFmpeg refuses AIFF files that were written to a pipe, and PNG files with a damaged colour profile.
+  - A wrong clock on the machine of `record` shifts replayed cues, and a whole site's crash can give a false gap of one message.
+- **A refusal without a cause,** which the checker counts as a safety rule: seed 301391, and one of 30,000 joins.
+- **Section 4** is open, apart from the rows below. 4b, 4c, 4d and 4g had no attempt.
+- **Section 5:** the rollback to 0.4.0, k21, the rest of k22, two bridges with one destination, and parts of the manual (section 2 of the user trial).
+- **Section 6:** k60 to k64, and the take tests' 30 runs in a row. [CI omits the sanitizers and fuzzers](ci-on-8-cores.md).
 - **Tests that pass only by their trace.** Ten defects behind them are fixed. [Seven schedules and `RandomForest`](fragile-schedules.md) still flip with packet sizes, and so does
   `StaleLineEstimateTest`. Fresh schedules did not improve: 9 of 3,000 failed before, and 8 after.
 - Rows of the known issues with "None" have no expected failure.
+
+## Sections 4 and 5, and the rest of 1 and 2
+
+| Family | State | The new testers' finds |
+| --- | --- | --- |
+| Rest of 1 and 2 | Fixed: a copied space file, silent loss after a long outage or a power cut, early gaps for earlier publishers, late polls, and a stalled track's takeover | Two, one of them a regression: fixed |
+| What the speed work broke | The near tunnel is fixed, and longer routes mostly | Not tried |
+| 4a | The top layer above a layer of the auction, the audience's unplanned layers, and the origin's standby are fixed. k33, k39, k41, k46 and k50 are open | One regression, of the standby: fixed. The planner was not tried |
+| 5a dashboard | Fixed, except a relay's notice, `localhost`, a full or stalled edge, and two leads of k25 | The rollback to 0.5.0 broke: fixed |
+| 5b places and colours | Fixed, except k21 and a part of k22 | Not tried, apart from the intrinsics |
+| 5c files | Fixed: FFmpeg decodes all images and music | Several regressions, of which two are open |
+| 5d links, tickets, HTTP | Fixed | Padded tickets were refused: fixed. Damaged links and path prefixes were not tried |
+| 5e manual | `plan` and `doctor` are fixed, and four pages are corrected. The rollback is open | Not tried |
+| 5f pages | Fixed, except the hidden foot of k57. The director's page and the dashboard were not tested behind TLS with delay | None in the viewer and take pages; the others were not tried |
+
+Three new general testers found 19 bugs on a4418248:
+
+| Tester | Finds | Fixed | Open, as expected failures |
+| --- | --- | --- | --- |
+| Core | 4, in reliable tracks | 4 | |
+| Clients | 12, in the player, the bridge, takes and replay | 11. Their first fixes had eight regressions, of which one is open | Two bridges double a cue; that fix was undone |
+| Operator | 3 | 2 | A take without a gracefully stopped studio |
+
+The core's tester recorded 16 runs with 595 faults on a4418248, with edges, chronyd and skew. It found no violation of the four promises in 182,724 frames. Another
+tester repeated one run on 4b0d1a01: 43 faults and 16,320 frames, without a violation. One of three runs on 744f9408 had 8 gaps of frames and 3 of tracks, beside 99
+stalls of the machine; the one gap that was traced had the cause `cpu_full`.
+
+Costs: the package depends on libavformat, also on gateways. Images decode 1.2 to 1.8 times slower (single runs on a busy machine). Closing a publisher can block for 3 s,
+a take can begin 2 s before its command, and a deliberate return to earlier access needs `--restore-access`.
 
 ## Section 3, and speed
 
@@ -107,7 +138,9 @@ at a load of 70, which is not traced.
 
 ## New finds of the three general testers
 
-| Tester | Finds | Fixed | Open, as expected failures |
+These are of the first fixes.
+
+| Tester | Finds | Fixed at once | Fixed later |
 | --- | --- | --- | --- |
 | Core | 8 | 6: reliable tracks, and three one-way cuts | An origin's standby that alone reaches the edges; late polls that leave a track `available` |
 | Clients | 9 | 7: an edge's repairs, four of calibration, piece numbers, volume keys | A close view of 16 dancers; the C# receiver's frozen points |
@@ -121,6 +154,7 @@ The core's tester recorded 23 runs with 472 faults on a8fceac1, and found no vio
 - **E11.** A replaced page stops, and a ticket has a budget of overlap. The lock of 30 s after each replacement is gone, so that **Watch here** works.
 - **H3.** An edge's cache, like another site's gateway, resends on-air messages from before the last `air on`.
 - **C11** does not hold for a refused browser whose edge fails; see above.
+- **E13.** Adding an audience changes the gateway bundles of its origin, which may be a studio, by a comment that lists the edges.
 - **E14.** A saturated edge ends its newest viewers after 3 to 4.5 s, of any age. It admits up to 80% of its CPU time, a limit that was 85% until a script failed.
 - **R7** allows one more frame period to stop, and `take stop` (N2) gives up after 80 s, with exit code 1.
 - While only some of a rig's cameras are off the air, inside viewers too lack the dancers' positions from those.

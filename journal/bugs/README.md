@@ -12,15 +12,18 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [After Ctrl-C on a source, `air off` exited with 3](bug-air-off-names-source-after-ctrl-c.md)
 - [A reliable subscription through an asymmetric route skipped its first messages, without a gap](bug-asymmetric-route-skips-first-reliable-messages.md)
 - [The audience stays blank while only the origin's standby reaches the edges](bug-audience-blank-beside-reachable-standby.md)
+- [A source left the audience's upper layers unplanned](bug-audience-layer-is-never-planned.md)
 - [short pauses of a source make `audio receive` miss `--delay-ms`](bug-audio-pause-delays-voice.md)
 - [`audio send` exits with a false sample rate](bug-audio-send-exits-with-false-rate.md)
+- [A blank audience raised no problem, and costs omitted spectators](bug-blank-audience-raises-no-problem.md)
+- [The viewer page hung if the browser blocked site data](bug-blocked-site-data-hangs-page.md)
+- [A bridge drops cues, and only its log says so](bug-bridge-drops-simultaneous-cues.md)
 - [the OSC bridge miscounts its undelivered cues at the exit](bug-bridge-miscounts-undelivered-cues.md)
 - [Bug: a brief dip of the capacity evicts a copy for good](bug-brief-dip-evicts-a-copy-for-good.md)
 - [`bundle` lifts a viewer's limit after a restore](bug-bundle-lifts-limit-after-restore.md)
 - [a burst of cues drains at a fraction of the rate that repairs have](bug-burst-of-cues-drains-slowly.md)
-- [A cache that answers the start of a backlog lets the publisher's log expire](bug-cache-hit-lets-publisher-log-expire.md)
-- [A restarted gateway misdates repaired messages](bug-restarted-gateway-misdates-repaired-messages.md)
 - [Cached messages expire while a subscriber waits for earlier ones that nobody has](bug-cache-expires-behind-lost-messages.md)
+- [A cache that answers the start of a backlog lets the publisher's log expire](bug-cache-hit-lets-publisher-log-expire.md)
 - [a moved marker gives poses that are 0.27 m wrong, with exit code 0](bug-calibration-absorbs-moved-marker.md)
 - [the import lays a rig of portrait cameras on its side](bug-calibration-import-tips-portrait-rig.md)
 - [markers of the documented smallest and largest size are not found](bug-calibration-rejects-marker-size-limits.md)
@@ -31,6 +34,7 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [Bug: the children of a nearly full parent move in herds](bug-children-move-in-herds.md)
 - [A clock step in two jumps is believed](bug-clock-step-in-two-jumps-is-believed.md)
 - [a close view of one of many dancers ranks no stream](bug-close-view-of-group-ranks-no-stream.md)
+- [A reliable subscriber gets neither a message nor a gap](bug-closed-publisher-loses-first-message.md)
 - [Bug: a link that drops most packets from a full queue keeps its estimate, and is called lossy](bug-collapsed-link-is-called-lossy.md)
 - [`complete_time_us` ignores the clock error](bug-complete-time-ignores-clock-error.md)
 - [`complete_time_us` passes a message whose publication is delayed far more than the previous one's](bug-complete-time-passes-delayed-message.md)
@@ -42,13 +46,18 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [Bug: a copy moves below a relay that no longer waits for it, and evicts another track](bug-copy-moves-below-relay-that-no-longer-waits.md)
 - [an edge that was short of CPU time while it sent nothing refuses every stream for good](bug-cpu-limit-of-zero-never-ends.md)
 - [frames that depend on off-air pictures leave the studio](bug-cut-off-camera-leaks-dependent-frames.md)
+- [A damaged link blamed the studio or the network](bug-damaged-link-blames-network.md)
 - [The dashboard's `off` failed while the page showed a sibling's figures](bug-dashboard-off-fails-after-failover.md)
+- [Smaller false or missing statements of the dashboard](bug-dashboard-small-false-statements.md)
 - [a revoked viewer gets data after a cut or a restart](bug-data-overtakes-revocation-list.md)
+- [A dead edge raised no problem](bug-dead-edge-raises-no-problem.md)
 - [a director cannot hear Talk from her own site](bug-director-cannot-hear-own-site.md)
 - [one stall of her browser mutes the director for minutes](bug-director-is-mute-after-browser-stall.md)
+- [The director's page gave wrong feedback, or none](bug-director-page-feedback.md)
 - [images that one directory lacks put a rig out of step](bug-directory-gap-shifts-camera.md)
 - [a directory whose images decode slowly loses them without a warning](bug-directory-skips-images-silently.md)
 - [The first `take start` of a distant site without a recorder gave a take with a gap](bug-distant-take-start-has-gap.md)
+- [After a package's upgrade, `doctor` asked for another port](bug-doctor-blames-port-after-upgrade.md)
 - [`doctor` said "off the air" just after `air on`](bug-doctor-contradicts-air-on.md)
 - [Bug: spectators who join before the show overfill an edge, and never move](bug-early-audience-overfills-edge.md)
 - [a bundle without `revoked_tickets` admits revoked tickets again](bug-edge-bundle-without-list-readmits-tickets.md)
@@ -60,36 +69,47 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [Bug: an edge's uplink budget ignores native viewers and child edges](bug-edge-uplink-ignores-native-viewers-and-children.md)
 - [An edge did not pass on a revocation list that it got by a reload](bug-edge-withholds-reloaded-list.md)
 - [Edges take a studio's only slot from each other without end](bug-edges-contend-for-slot-without-end.md)
+- [Bug: edited music files are refused](bug-edited-music-files-are-refused.md)
 - [An empty part blocked the whole merge](bug-empty-part-blocks-merge.md)
 - [Bug: a gateway that takes over behind an empty policer never measures it](bug-empty-policer-is-never-measured.md)
 - [ended tracks use up a wildcard subscriber's limit](bug-ended-tracks-stay-subscribed.md)
 - [A flipped bit in the `.epochs` file yielded a false gap](bug-epoch-file-has-no-checksum.md)
+- [An event kept the description of the recovery](bug-event-keeps-figures-of-recovery.md)
 - [After an outage of over 65 s, a reliable subscription skipped a publisher's first messages without a gap](bug-expired-subscription-skips-first-messages.md)
 - [`export` hid gaps and the end of the take](bug-export-hides-gaps.md)
 - [`export` was silent about the gaps that a take only counts](bug-export-hides-unlisted-gaps.md)
 - [A video was empty after a stage had moved](bug-export-is-empty-after-stage-moves.md)
+- [Near dancers were see-through stripes in an exported video](bug-exported-video-has-stripes.md)
 - [a failed installation drops a ticket key that both bundles list](bug-failed-edge-install-drops-ticket-key.md)
 - [a failed installation leaves an edge with only the withdrawn ticket key](bug-failed-edge-install-swaps-ticket-keys.md)
 - [A failed rename left a part of an exported directory](bug-failed-rename-leaves-part-of-export.md)
 - [An outage at a site that only watches failed the take](bug-fault-at-viewing-site-fails-take.md)
 - [Firefox freezes at Play on the take page](bug-firefox-deadlocks-on-output-latency.md)
+- [Bug: a fixed structured-light camera is reported as moved](bug-fixed-camera-is-reported-as-moved.md)
 - [A full connection table stalled the listener](bug-full-connection-table-stalls-listener.md)
+- [The dashboard blamed a full downlink on other studios](bug-full-downlink-is-blamed-on-links.md)
 - [Full downlinks overflow, and lose frames of every layer](bug-full-downlinks-overflow.md)
 - [Bug: a full edge redirects the link to a dead edge](bug-full-edge-redirects-to-dead-edge.md)
 - [A stalled gateway lost its browsers' demand](bug-full-task-queue-loses-browser-demand.md)
 - [ticket ids after a line's first comma are silently not revoked](bug-further-ticket-ids-on-line-stay-valid.md)
 - [Bug: a viewer that never gets a key frame in time breaks the other streams' chains](bug-futile-key-frames-break-other-chains.md)
 - [After many restarts, `air off` named a gateway that had stopped gracefully](bug-graceful-stop-is-forgotten-after-many-restarts.md)
+- [A load balancer's health check got 403](bug-health-check-is-refused-for-its-host.md)
 - [A full edge's `/healthz` and first refusals waited behind the retries](bug-health-checks-wait-behind-handshakes.md)
 - [an exception discards a viewer hub's inputs](bug-hub-continues-without-its-inputs.md)
 - [a hung driver behind a shell script is never replaced](bug-hung-driver-behind-script.md)
+- [Bug: ordinary image files are misread or refused](bug-image-files-are-misread-or-refused.md)
+- [Bug: with independent sites, `viewcast viewer` alternates between cameras during a view change](bug-independent-viewer-alternates-cameras.md)
 - [an inside subscriber gets `withheld` after a cut](bug-inside-subscriber-gets-withheld.md)
 - [The installer reported a missing token when TLS was first enabled](bug-installer-reports-missing-token.md)
 - [The edge's installer and `systemctl reload` succeeded for a refused reload](bug-installer-reports-refused-reload.md)
 - [an installation after a package's upgrade restarts the earlier release's process](bug-installer-restarts-process-of-earlier-package.md)
-- [a gateway does not start after an installation with `--restart`](bug-restart-with-unreadable-file-stops-gateway.md)
 - [the installers confirm a bundle that lacks a file](bug-installers-accept-incomplete-bundle.md)
 - [Bug: instants wait until their deadline for a layer that is still joining](bug-instants-wait-for-joining-layer.md)
+- [Intact music files are refused, or start too early](bug-intact-music-files-are-refused.md)
+- [Bug: keys of an intrinsics file are ignored or refused](bug-intrinsics-keys-are-ignored.md)
+- [Bug: intrinsics of another resolution give wrong points](bug-intrinsics-of-another-resolution.md)
+- [An error in the gateway's file blocks `air off`](bug-invalid-gateway-file-blocks-air-off.md)
 - [An index of over 64 MiB counted as damage](bug-large-index-is-ignored.md)
 - [Bug: a track stays on a detour whose frames every viewer drops as late](bug-late-detour-looks-timely.md)
 - [the OSC bridge loses cues that should wait their turn](bug-late-messages-bypass-track-rate.md)
@@ -97,11 +117,10 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [Messages that expire before the poll do not make a track lossy](bug-late-poll-loss-is-not-reported.md)
 - [`--learn-room` refused a FIFO whose writer ended within 8 s](bug-learn-room-refuses-short-fifo.md)
 - [a person during `--learn-room` erases the dancers](bug-learned-room-keeps-passer-by.md)
+- [A camera of `camera_count` that never started was not missed](bug-listed-camera-is-not-missed.md)
 - [A long gap stalled a reliable subscription that had no live packets](bug-long-gap-stalls-subscription-without-live-route.md)
 - [A damaged MP3 file, or a WAV file of over 4 GiB, was cut short without a message](bug-long-or-damaged-piece-is-cut-short.md)
 - [An outage of 10 minutes or a power cut hid a publisher's last messages, without a gap](bug-long-outage-or-power-cut-hides-last-messages.md)
-- [A site never got a top layer above a layer of the auction](bug-top-layer-never-planned-above-auction-layer.md)
-- [A source left the audience's upper layers unplanned](bug-audience-layer-is-never-planned.md)
 - [Longer routes are taken for a full downlink](bug-longer-routes-raise-downlink-headroom.md)
 - [a gap is `lost` although another gateway has the messages](bug-lost-gap-ignores-other-caches.md)
 - [`merge` dropped audio after a read error](bug-merge-drops-audio-after-read-error.md)
@@ -116,9 +135,14 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [`music load NUMBER` loads another piece than the one that `status` lists](bug-music-load-number-selects-other-piece.md)
 - [a piece that does not fit the memory ends the player](bug-music-long-piece-ends-player.md)
 - [the music's status repeats a command that was refused off the air](bug-music-status-repeats-off-air-command.md)
+- [`music play --at 20:00` was refused with a numeric range](bug-music-time-of-day-error.md)
 - [Outside viewers behind a near, jittery tunnel take layers from other studios](bug-near-tunnel-viewers-take-the-uplink.md)
 - [A new reliable subscriber gets old messages of an epoch that leaves the catalog](bug-new-subscriber-gets-unlisted-epoch.md)
+- [A refused music command has no `/viewcast/error`](bug-next-music-command-hides-refusal.md)
 - [one spectator's request can stop all sound on an edge](bug-nonexistent-tracks-displace-real-ones.md)
+- [A notice outlasted its cause by 5 s](bug-notice-outlasts-its-cause.md)
+- [Notices tested the stage's centre, and the ranker the dancer](bug-notices-ignore-dancer-positions.md)
+- [Bug: depths that a nearer dancer hides from the colour camera get her colours](bug-occluded-depths-get-wrong-colors.md)
 - [a publisher that exits off the air leaves no `withheld` gap](bug-off-air-exit-leaves-no-withheld-gap.md)
 - [A take command that was given off the air acted in every studio after `air on`](bug-off-air-take-command-acts-after-air-on.md)
 - [A forgotten page takes the ticket back, and reconnecting shares one](bug-old-device-takes-ticket-back.md)
@@ -129,6 +153,7 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [one camera's fault ends the whole rig](bug-one-camera-ends-rig.md)
 - [The only recorder of a space did not resume its take after a crash](bug-only-recorder-forgets-its-take.md)
 - [a new link in an open page's tab sent the new token to a revoked gateway](bug-open-page-passes-new-token-to-removed-gateway.md)
+- [Directories with other libraries' keys or files are refused](bug-ordinary-intrinsics-are-refused.md)
 - [A short outage of the origin makes every browser change edges](bug-origin-outage-moves-whole-audience.md)
 - [a bridge with a wildcard listener sends to itself](bug-osc-bridge-sends-to-itself.md)
 - [a broadcast `--send-to` loses every cue](bug-osc-broadcast-loses-cues.md)
@@ -136,10 +161,14 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [a bundle with a long-past time tag is refused](bug-osc-old-time-tag-is-refused.md)
 - [output latency silences distant voices](bug-output-latency-silences-voices.md)
 - [Bug: an edge without CPU time admits and evicts spectators in a cycle, and reports that it has room](bug-overloaded-edge-evicts-and-readmits.md)
+- [The viewer page misled spectators](bug-page-misleads-spectators.md)
 - [The page showed no take while one was being recorded](bug-page-misreports-the-take.md)
 - [a page resends an off-air command as on-air data](bug-page-resends-off-air-command.md)
 - [The page sends a new token to a removed gateway, and forgets the other edges](bug-page-sends-new-token-to-removed-gateway.md)
+- [URLs with a proxy's path prefix were refused](bug-path-prefix-is-refused.md)
 - [a stalled OSC bridge sends off-air cues to the other studios](bug-paused-osc-bridge-leaks-off-air-cues.md)
+- [`plan --spectators` recommended more edges than a space can have](bug-plan-recommends-too-many-edges.md)
+- [A restarted player drops all its waiting commands](bug-player-restart-drops-waiting-commands.md)
 - [the C# receiver shows a stream's last points for good once its frames are undecodable](bug-point-cloud-receiver-freezes-undecodable-stream.md)
 - [a ticket key that was replaced after a public show could return](bug-public-show-hides-withdrawn-ticket-key.md)
 - [Quoted ids in `revoked_tickets` revoked nothing](bug-quoted-ticket-ids-revoke-nothing.md)
@@ -161,13 +190,18 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [A reload with a long list of revoked tickets stopped all frames](bug-reload-of-long-ticket-list-stops-frames.md)
 - [The warning for a removed edge or gateway names the wrong credential](bug-removed-machine-keeps-access.md)
 - [`takes/on-air/` holds messages from an off period](bug-repair-lacks-private-mark.md)
+- [A program gets each cue twice](bug-replaced-bridge-duplicates-cues.md)
 - [A recorder on a spare disk repeated its site's part number](bug-replacement-recorder-repeats-part-number.md)
+- [Replayed cues leave early](bug-replay-sends-timed-cues-early.md)
 - [Replaying a take stopped the take that was being recorded](bug-replayed-cues-stop-live-take.md)
 - [Saving the shop's public key with other line ends ended every spectator's session](bug-resaved-ticket-key-ends-sessions.md)
 - [a restarted OSC bridge drops its timed cues, and a restarted player its position](bug-restart-drops-cues-and-music-position.md)
 - [A restart after 10 minutes off the air dropped a `withheld` gap](bug-restart-off-air-drops-withheld-gap.md)
+- [a gateway does not start after an installation with `--restart`](bug-restart-with-unreadable-file-stops-gateway.md)
 - [a restarted OSC bridge judged its stored cues by the machine's clock](bug-restarted-bridge-ignores-space-clock.md)
+- [A restarted gateway misdates repaired messages](bug-restarted-gateway-misdates-repaired-messages.md)
 - [A restarted gateway listed two publishers of a track in the wrong order](bug-restarted-gateway-swaps-epochs.md)
+- [A restarted player is paused at a later position](bug-restarted-player-pauses-at-wrong-position.md)
 - [a restarted publisher's cues overtake its predecessor's](bug-restarted-publisher-overtakes-predecessor.md)
 - [A restore does not recover the edges' credentials](bug-restore-forgets-edge-credentials.md)
 - [after a restore, `bundle` does not name a removed machine's credential](bug-restore-hides-removed-machine.md)
@@ -176,8 +210,11 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [A publisher that returns after a temporary replacement gets no repairs](bug-returned-publisher-is-never-repaired.md)
 - [a browser's revocation check fails open](bug-revocation-check-fails-open.md)
 - [a rig file with one of the two volume keys is refused](bug-rig-file-requires-both-volume-keys.md)
+- [Every take raised a warning about its recorder](bug-running-take-raises-false-warning.md)
 - [a machine's second RealSense never opens](bug-second-realsense-never-opens.md)
 - [A second recorder at a site doubled every frame and the sound](bug-second-recorder-duplicates-frames.md)
+- [Bug: `set_layout(get_layout())` turns a studio's dancers](bug-set-layout-turns-dancers.md)
+- [The music has a hole after a stall of the player that is shorter than the deadline](bug-short-player-stall-drops-music.md)
 - [Each short silence of a busy edge starts and aborts a handshake with another](bug-short-silences-restart-handshakes.md)
 - [A silent connection to an edge never timed out](bug-silent-standby-never-times-out.md)
 - [`viewcastsink` takes the arrival times of a source behind a mixer as exact](bug-sink-misses-source-behind-mixer.md)
@@ -188,35 +225,47 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [Bug: key frames that a thin uplink makes late are refused as `unreachable`](bug-slow-key-frames-are-called-unreachable.md)
 - [A source in a container hung after Ctrl-C or SIGTERM](bug-source-in-container-hangs-after-signal.md)
 - [A spectator stays on an edge that no longer receives its packets](bug-spectator-stays-on-edge-after-one-way-cut.md)
+- [Bug: the stage is ignored if a ranking spells the site in another letter case](bug-stage-ignored-for-other-letter-case.md)
+- [`stage=SITE` showed a studio edge-on](bug-stage-is-shown-edge-on.md)
 - [A page that stalls answers a view change late](bug-stalled-page-answers-view-late.md)
 - [A restarted publisher overtakes its predecessor if the standby admits it first](bug-standby-epoch-precedes-running-one.md)
 - [other sites miss the first message of a returning publisher](bug-standby-packet-overtakes-admission.md)
 - [A disk error of a take that `start` ended was reported nowhere](bug-start-hides-disk-error-of-earlier-take.md)
 - [The tally light and the list of watchers deny the audience](bug-status-omits-audience.md)
+- [The status omits a full state directory](bug-status-omits-full-state-disk.md)
 - [A gateway's status requests blocked its browsers' frames](bug-status-requests-block-browser-frames.md)
 - [`take stop` confirmed a take that one studio had left off the air](bug-stop-confirms-privately-ended-part.md)
 - [`take stop` and the page confirmed a take whose recorder had crashed](bug-stop-confirms-take-of-restarted-recorder.md)
 - [`take stop` returned while the previous take was not on the disk](bug-stop-ignores-unwritten-earlier-take.md)
+- [A restarted player plays, although it had confirmed `pause`](bug-stopped-player-forgets-pause.md)
 - [A take that was stopped off the air resumed at `air on`](bug-stopped-take-resumes-at-air-on.md)
 - [a stored `load` ended every restarted music player](bug-stored-load-ends-every-player.md)
 - [A studio without camera poses fed up to 16 edges](bug-studio-without-poses-feeds-every-edge.md)
 - [After a recorder's machine was suspended, no studio could stop the take](bug-suspended-recorder-undoes-take-stop.md)
 - [a failed fsync deletes credentials that the ledger lists](bug-sync-error-deletes-issued-credentials.md)
 - [A take was complete although a recorder had missed a whole track](bug-take-ignores-outage-of-recorder-without-cameras.md)
+- [A take lacks the first 0.4 s of its music, and is `complete`](bug-take-lacks-opening-of-music.md)
+- [A take without a gracefully stopped studio is complete](bug-take-omits-gracefully-stopped-studio.md)
 - [A take was complete without a studio that runs a recorder](bug-take-omits-unreachable-studio-with-recorder.md)
+- [The take page called a take with a damaged chunk complete](bug-take-page-calls-damaged-take-complete.md)
 - [The take page's command exported another view](bug-take-page-command-shows-other-view.md)
 - [The take page misstated damage](bug-take-page-misstates-damage.md)
 - [`take start` reported gaps in a complete take](bug-take-start-reports-false-gaps.md)
+- [`take stop` exits with 0, although the part is not on the disk](bug-take-stop-confirms-deleted-part.md)
 - [Talk cannot be switched on after her gateway dies](bug-talk-needs-dead-gateway.md)
+- [The opening of a piece is not heard](bug-timed-load-cuts-opening-of-piece.md)
 - [a timed OSC take command from the off period is published as on-air data](bug-timed-osc-take-command-leaves-studio.md)
 - [TLS records exceeded the negotiated length, and alerts were not sent](bug-tls-records-exceed-negotiated-length.md)
+- [A site never got a top layer above a layer of the auction](bug-top-layer-never-planned-above-auction-layer.md)
 - [A track that stops just before a take makes it incomplete](bug-track-stopped-before-take-fails-it.md)
 - [New tracks and repeated track requests stalled a frame loop](bug-track-subscriptions-stall-frame-loop.md)
 - [Bug: copies move from relay to relay for ever on thin uplinks](bug-transits-seem-faster-than-holders.md)
 - [A loss after 100 withheld gaps left a take complete](bug-unlisted-loss-leaves-take-complete.md)
 - [a TLS key that the service cannot read stops a running gateway](bug-unreadable-tls-key-stops-gateway.md)
 - [A recorder resumed a take whose stop it could not store](bug-unstored-stop-resumes-take.md)
+- [A signed ticket with another `typ`, or a large claim, was refused](bug-valid-tickets-are-refused.md)
 - [intrinsics that vary between frames defeat `--learn-room`, and cost frames](bug-varying-intrinsics-stall-capture.md)
+- [Bug: `viewcast viewer` writes undecodable frames of a depth camera](bug-viewer-writes-undecodable-rgbd-layer.md)
 - [Bug: an idle edge refuses every newcomer for bandwidth while its audience waits with sound](bug-waiting-audience-with-sound-fills-idle-edge.md)
 - [A take command from off the air left the studio if it waited for its gateway](bug-waiting-take-command-leaves-studio.md)
 - [Bug: one newcomer with a wide view ends spectators who were admitted before it](bug-wide-newcomer-ends-admitted-spectators.md)

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 
 namespace viewcast::fault_search {
 namespace {
@@ -26,7 +27,7 @@ class ReliableChecker {
     const PublisherRecord& publisher = *track_.publishers.at(index);
     // After a crash of all its gateways, a site reports the unknown end of an exited publisher as a placeholder epoch.
     if (!track_.keeps_ended_epochs && publisher.source.end_time != Duration::max() && range.is_gap &&
-        range.first_sequence == 1 && range.end_sequence == 2)
+        range.first_sequence == 1 && range.end_sequence == 2 && placeholder_indexes_.insert(index).second)
       return std::nullopt;
     auto& [first_sequence, end_sequence] = polled_ranges_[index];
     const auto fail = [&](std::string_view kind) { return make_verdict(kind, publisher, range.first_sequence); };
@@ -83,6 +84,7 @@ class ReliableChecker {
   const simulator::SubscriberRecord& subscriber_;
   ReliableLimits limits_;
   std::vector<std::pair<uint64_t, uint64_t>> polled_ranges_;  // By publisher: the first sequence number, and the end.
+  std::set<size_t> placeholder_indexes_;  // Of the publishers whose one placeholder has been polled.
   size_t newest_index_ = 0;
 };
 
