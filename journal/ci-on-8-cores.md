@@ -13,8 +13,8 @@ CPU-minutes, clang-tidy 19 about 190, and the tests of real processes wait for a
 | It, with the builtin headers of clang 19 | Every file with Eigen fails | No; they come from `clang-22` |
 | Precompiled headers in the sanitizer builds | About 1 s less for each of three files, which took 1.6 to 3.6 s | Yes |
 | A unity build | No faster than precompiled headers on four files, and file-local names could clash | No |
-| The steps that compute run beside those that wait, each on half of the cores | See [the status](status-bug-round.md) | Yes |
-| `address`, `thread` and `fuzz` in the default run | Three more builds. By estimate, the run would then take over 90 minutes | No |
+| The steps that compute run beside those that wait, each on half of the cores | On 4 cores each, `unit` took 14 minutes, `faults` 5, `platforms` 9 and `external` 28 | Yes |
+| `address`, `thread` and `fuzz` in the default run | They took 17 minutes on 32 cores. By estimate, the run would then take over 90 minutes | No |
 
 ## Cost
 

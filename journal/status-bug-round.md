@@ -13,8 +13,9 @@ network card was tested as hardware, and no unit ran under systemd. The [known i
   - A refused browser reads `bandwidth` for 20 to 50 s after its edge has failed. It was 4 s, and C11 allows 2.
   - A downlink whose routes all lengthen refuses layers for up to 6 s, formerly 60.
   - FFmpeg refuses AIFF files that were written to a pipe, and PNG files with a damaged colour profile.
-  - A wrong clock on the machine of `record` shifts replayed cues, and a whole site's crash can give a false gap of one message.
+  - A wrong clock on the machine of `record` shifts replayed cues, and a restart of gateways can give a false gap of one message.
 - **A refusal without a cause,** which the checker counts as a safety rule: seed 301391, and one of 30,000 joins.
+- **A loop in a tree,** a safety rule: seed 77001091, also on a4418248. It is not traced, and has no expected failure.
 - **Section 4** is open, apart from the rows below. 4b, 4c, 4d and 4g had no attempt.
 - **Section 5:** the rollback to 0.4.0, k21, the rest of k22, two bridges with one destination, and parts of the manual (section 2 of the user trial).
 - **Section 6:** k60 to k64, and the take tests' 30 runs in a row. [CI omits the sanitizers and fuzzers](ci-on-8-cores.md).
@@ -48,7 +49,24 @@ The core's tester recorded 16 runs with 595 faults on a4418248, with edges, chro
 tester repeated one run on 4b0d1a01: 43 faults and 16,320 frames, without a violation. One of three runs on 744f9408 had 8 gaps of frames and 3 of tracks, beside 99
 stalls of the machine; the one gap that was traced had the cause `cpu_full`.
 
-Costs: the package depends on libavformat, also on gateways. Images decode 1.2 to 1.8 times slower (single runs on a busy machine). Closing a publisher can block for 3 s,
+Searches on bcf828ed:
+
+| Search | Failed | Rules |
+| --- | --- | --- |
+| 10,000 from seed 77000001 | 24 | 1 loop (safety), 3 false reasons, 3 slow recoveries, 16 low qualities, 1 useless layer |
+| `--tracks`, 10,000 from seed 78000001 | 3 | 2 false gaps of one message, which the fix of the power cut causes. In 78002732, the checker takes a true gap for the placeholder |
+| `--lasting`, seeds 1 to 200, shortly before that commit | 2 | Stored as expected failures. CI runs 14 to 113 |
+
+Three alternating pairs on 32 cores, in the order of the runs. No run violated a promise. All processes together took 3.9% more CPU time, which is not traced.
+
+| | 2e04b4ef | db768dc8 |
+| --- | --- | --- |
+| `studio_day`, quality | 0.639, 0.642, 0.636 | 0.641, 0.645, 0.642 |
+| its gateways' cores | 3.00, 3.12, 3.27 | 3.35, 3.30, 3.28 |
+| `gateway_crash`, longest blank, ms | 404, 381, 390 | 375, 394, 380 |
+| 1,250 browsers on one core, Gbit per CPU-second | 5.29, 4.84, 5.40 | 5.99, 5.20, 5.35 |
+
+Other costs: the package depends on libavformat, also on gateways. Images decode 1.2 to 1.8 times slower (single runs on a busy machine). Closing a publisher can block for 3 s,
 a take can begin 2 s before its command, and a deliberate return to earlier access needs `--restore-access`.
 
 ## Section 3, and speed

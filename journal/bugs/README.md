@@ -4,6 +4,7 @@
 
 Each file says whether its bug is fixed. [The status](../status-bug-round.md) summarizes them.
 
+- [A button of the viewer's details moved under the pointer](bug-details-buttons-move-under-pointer.md)
 - [`air off --camera N` exited with 0 while the gateway knew no camera](bug-air-off-confirms-camera-of-site-without-cameras.md)
 - [`air off` exited with 0 although a replaced gateway was known](bug-air-off-confirms-despite-replaced-gateway.md)
 - [`air off --camera 4` exited with 0 on a site with cameras 0 to 3](bug-air-off-confirms-mistaken-camera.md)
