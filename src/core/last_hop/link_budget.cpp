@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kDropEventTime = 50ms;
 constexpr Duration kDropCost = 1s;
 constexpr Duration kMaxDropBacklog = 2s;
-// After a reduction, the frames that were already queued are still dropped.
+// After a reduction or a probe, the frames behind its queue are still dropped.
 constexpr Duration kReductionTime = 300ms;
 // Below the admission's hysteresis, so that a reduction always refuses something.
 constexpr double kMinReductionFactor = 0.85;
@@ -51,7 +51,9 @@ bool LinkBudget::record_drop(TimePoint now, const LinkModel& link, const LinkDem
   drop_time_ = now + kDropEventTime;
   drop_bucket_.add_cost(now, kDropCost);
   const bool exceeds_rate = demand.admitted_rate + demand.packet_rate > link.get_rate();
-  if (!exceeds_rate && drop_bucket_.get_backlog(now) <= kMaxDropBacklog) return false;
+  // On a link that is nearly full, one stall of the page both drops a frame and lowers the model's rate.
+  const Duration max_backlog = !exceeds_rate ? kMaxDropBacklog : rate_ ? kDropCost : Duration();
+  if (drop_bucket_.get_backlog(now) <= max_backlog) return false;
   drop_time_ = now + kReductionTime;
   drop_bucket_ = {};
   // The first stream is admitted beyond the budget if its single frames are in time. It then loses frames all along.
@@ -61,7 +63,9 @@ bool LinkBudget::record_drop(TimePoint now, const LinkModel& link, const LinkDem
     if (!is_drop_expected) end_probe(now);
     return false;
   }
-  capacity_ = link.get_rate();
+  // A recent probe has measured the link for longer than the model. If the link has fallen, the next reduction follows.
+  const BitRate min_capacity = now < raise_time_ + kRaiseTrialTime ? capacity_ * kMinReductionFactor : BitRate();
+  capacity_ = std::max(link.get_rate(), min_capacity);
   rate_ = std::min(get_usable_rate(capacity_, demand), demand.admitted_rate * kMinReductionFactor);
   refusal_time_ = now;
   if (!is_drop_expected) schedule_probe(now);
@@ -164,6 +168,7 @@ bool LinkBudget::record_delivery(TimePoint now, const LinkModel::Delivery& deliv
 
 void LinkBudget::end_probe(TimePoint now) {
   probe_.reset();
+  drop_time_ = std::max(drop_time_, now + kReductionTime);
   probe_interval_ = std::min(2 * probe_interval_, kMaxProbeInterval);
   interval_start_time_ = now;
 }

@@ -56,6 +56,7 @@ std::optional<LinkModel::Delivery> LinkModel::record_acknowledgment(TimePoint no
   const bool was_path_idle =
       mark.total_size < kMinSampleSize && gap >= kMinIdleGap + (2 * get_transfer_time(mark.size));
   update_base_delay({delay, now - mark.send_time}, was_path_idle || gap == Duration::max());
+  update_drain(now);
   const Duration queue_time = std::min(delay - base_delay_, kMaxDelayChange);
   last_finish_time_ = std::min(mark.send_time + queue_time, now - round_trip_time_);
   queue_time_ = queue_time;
@@ -100,6 +101,13 @@ void LinkModel::update_base_delay(const BaseSample& sample, bool was_path_idle) 
     slow_sample_.reset();
   }
   round_trip_time_ = std::ranges::min(base_samples_, {}, &BaseSample::round_trip_time).round_trip_time;
+}
+
+void LinkModel::update_drain(TimePoint now) {
+  const Duration drained_time = std::min(drained_round_trip_time_.value_or(round_trip_time_), round_trip_time_);
+  const bool has_grown = round_trip_time_ > (drained_time * 3 / 2) + kMinWaitTime && !is_draining();
+  drained_round_trip_time_ = has_grown ? round_trip_time_ : drained_time;
+  if (has_grown) drain_start_time_ = now;
 }
 
 void LinkModel::record_sample(TimePoint now, const Sample& sample) {

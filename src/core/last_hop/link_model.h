@@ -7,7 +7,9 @@
 // Three things delay a message, and only the first is the link's rate:
 // - A slow link delays each large message.
 // - A longer route also delays a small message that arrives well after its predecessor. Such messages set the base
-// delay.
+// delay. But TCP joins messages that wait into one packet, and a small one at its front then looks the same. So after
+// the round trip has grown, the sender lets its own queue drain, which either lowers the base delay again or confirms
+// it.
 // - A stall of the page or of a radio delays one message, and the next ones then arrive together. The stall's duration
 //   only extends the time for which an acknowledgment may be overdue.
 #pragma once
@@ -58,6 +60,8 @@ class LinkModel {
   [[nodiscard]] Duration get_overdue_time(TimePoint now) const;
   // Of the oldest marked message in flight, or kNever.
   [[nodiscard]] TimePoint get_oldest_send_time() const { return marks_.empty() ? kNever : marks_.front().send_time; }
+  // Whether messages from before the latest growth of the round trip are in flight. Frames wait for them.
+  [[nodiscard]] bool is_draining() const { return get_oldest_send_time() <= drain_start_time_; }
   [[nodiscard]] TimePoint get_last_mark_time() const { return last_mark_time_; }
   [[nodiscard]] bool is_full() const {
     return marks_.size() >= kMaxInFlightCount || sent_size_ - delivered_size_ >= kMaxInFlightSize;
@@ -82,6 +86,7 @@ class LinkModel {
   };
 
   void update_base_delay(const BaseSample& sample, bool was_path_idle);
+  void update_drain(TimePoint now);
   void record_sample(TimePoint now, const Sample& sample);
   void add_to_rate(TimePoint now, const Sample& sample);
   void update_pacing_rate();
@@ -100,6 +105,8 @@ class LinkModel {
   std::array<BaseSample, 4> base_samples_;  // Newest first.
   Duration base_delay_{};                   // The arrival time less the send time, across the two clocks.
   Duration round_trip_time_{};
+  std::optional<Duration> drained_round_trip_time_;  // The shortest since drain_start_time_.
+  TimePoint drain_start_time_ = kDistantPast;
   std::optional<TimePoint> last_arrival_time_;
   TimePoint last_finish_time_ = kDistantPast;  // When the newest acknowledged message left the queue.
 

@@ -209,7 +209,7 @@ StreamSender::Schedule StreamSender::make_schedule(TimePoint now, ViewerSession&
       session.link_admitted_rate < session.link_demand.requested_rate || link.budget.is_probing() ||
       link.partial_frame || survey.frame_size > kMaxBatchSize ||
       std::max(schedule.backlog + transfer_time, link.model.get_queue_time()) > schedule.max_queue_delay;
-  if (overdue_time > kMaxFrameOverdueTime) return schedule;
+  if (overdue_time > kMaxFrameOverdueTime || link.model.is_draining()) return schedule;
   const bool was_paced = now < link.marker_time + kPacingMemory || link.budget.get_capacity() > BitRate();
   session.link.mark_interval =
       was_paced ? kMinMarkInterval : std::clamp(frame_time_left / 2, kMinMarkInterval, kMaxMarkInterval);

@@ -9,16 +9,31 @@ namespace {
 class LinkBudgetProbe : public testing::Test {
  protected:
   void SetUp() override {
-    LinkModel link;
-    for (uint32_t token = 1; token <= 3; ++token) {
-      const size_t size = token == 1 ? 0 : 10000;
-      link.record_message(now_, size, token);
-      now_ += BitRate::from_mbps(2).get_transfer_time(static_cast<double>(size));
-      link.record_acknowledgment(now_, token, now_);
-    }
-    ASSERT_TRUE(budget_.record_drop(now_, link, demand_));
+    ASSERT_TRUE(record_drop(2));
     now_ += 1s;
     budget_.advance(now_, demand_, /*may_probe=*/true);
+  }
+
+  // Drops a frame while the model's rate is link_mbps. Returns whether the budget has changed.
+  bool record_drop(double link_mbps) {
+    LinkModel link;
+    TimePoint time = now_ - 1s;
+    for (uint32_t token = 1; token <= 3; ++token) {
+      const size_t size = token == 1 ? 0 : 10000;
+      link.record_message(time, size, token);
+      time += BitRate::from_mbps(link_mbps).get_transfer_time(static_cast<double>(size));
+      link.record_acknowledgment(time, token, time);
+    }
+    return budget_.record_drop(now_, link, demand_);
+  }
+
+  // Drops a frame every 100 ms. Returns how many it takes to change the budget, or 0 if ten do not.
+  int count_drops_until_reduction(double link_mbps) {
+    for (int count = 1; count <= 10; ++count) {
+      now_ += 100ms;
+      if (record_drop(link_mbps)) return count;
+    }
+    return 0;
   }
 
   void deliver_phase(double mbps) {
@@ -29,7 +44,7 @@ class LinkBudgetProbe : public testing::Test {
     budget_.record_delivery(now_, {now_, now_, delivered_size_}, demand_);
   }
 
-  const LinkDemand demand_{
+  LinkDemand demand_{
       .requested_rate = BitRate::from_mbps(15), .admitted_rate = BitRate::from_mbps(15), .usable_share = 0.88};
   LinkBudget budget_;
   TimePoint now_{10s};
@@ -50,6 +65,27 @@ TEST_F(LinkBudgetProbe, EndsAfterThreePhasesAtTheRateOfAFasterLink) {
 TEST_F(LinkBudgetProbe, EndsAfterTwoPhasesOnAnUnchangedLink) {
   for (const double mbps : {2.0, 2.0}) deliver_phase(mbps);
   EXPECT_FALSE(budget_.is_probing());
+}
+
+TEST_F(LinkBudgetProbe, TheDropsBehindItsQueueLowerNothing) {
+  for (const double mbps : {2.0, 2.0}) deliver_phase(mbps);
+  EXPECT_EQ(count_drops_until_reduction(1), 4);
+}
+
+TEST_F(LinkBudgetProbe, AfterItOnlyASecondDropLowersTheBudget) {
+  for (const double mbps : {2.0, 2.0}) deliver_phase(mbps);
+  now_ += 1s;
+  EXPECT_EQ(count_drops_until_reduction(1), 2);
+  EXPECT_NEAR(budget_.get_capacity().to_mbps(), 1, 0.02);
+}
+
+TEST_F(LinkBudgetProbe, ItsResultOutweighsTheModelForOneReduction) {
+  for (const double mbps : {2.5, 4.0, 6.0, 6.1, 5.9, 6.0}) deliver_phase(mbps);
+  demand_.admitted_rate = BitRate::from_mbps(5);
+  ASSERT_GT(count_drops_until_reduction(1), 0);
+  EXPECT_NEAR(budget_.get_capacity().to_mbps(), 5.1, 0.02);
+  ASSERT_GT(count_drops_until_reduction(1), 0);
+  EXPECT_NEAR(budget_.get_capacity().to_mbps(), 1, 0.02);
 }
 
 TEST_F(LinkBudgetProbe, IsRepeatedEveryTwoSecondsWhileNothingIsAdmitted) {

@@ -17,6 +17,8 @@ struct LinkOptions {
   // The page reads nothing before the result.
   std::function<Duration(Duration)> get_read_time = [](Duration time) { return time; };
   double burst_size = 0;  // Of a token bucket, whose tokens pass at once.
+  // Unless 0, messages that wait are joined into packets of this size, as by TCP and its segmentation offload.
+  double packet_size = 0;
   bool has_congestion_window = false;
   std::shared_ptr<Duration> line_idle_time;  // If present, the links that share it share one queue.
 };
@@ -42,6 +44,7 @@ class ModelledLink {
     idle_time_ =
         start_time + std::max(rate.get_transfer_time(size - passed_size), grow_window(start_time, size, 2 * delay));
     if (options_.line_idle_time) *options_.line_idle_time = idle_time_;
+    if (options_.packet_size > 0) join_packet(time, start_time, rate.get_transfer_time(options_.packet_size), delay);
     downstream_.emplace_back(options_.get_read_time(idle_time_ + delay), std::move(message));
   }
   void send_upstream(Duration time, ByteSpan message) {
@@ -62,6 +65,21 @@ class ModelledLink {
     return message;
   }
 
+  // The messages that end in a packet arrive when all of it has. The newest message lasts from start_time to
+  // idle_time_.
+  void join_packet(Duration time, Duration start_time, Duration packet_duration, Duration delay) {
+    if (time >= packet_start_time_) {
+      packet_start_time_ = start_time;
+      packet_message_count_ = 0;
+    }
+    const Duration end_time = std::min(packet_start_time_ + packet_duration, idle_time_);
+    for (size_t count = 1; count <= packet_message_count_; ++count)
+      downstream_[downstream_.size() - count].first = options_.get_read_time(end_time + delay);
+    const int64_t full_packet_count = (idle_time_ - packet_start_time_) / packet_duration;
+    packet_start_time_ += full_packet_count * packet_duration;
+    packet_message_count_ = full_packet_count > 0 ? 1 : packet_message_count_ + 1;
+  }
+
   // TCP's congestion avoidance: the window grows by one segment in a round trip, and restarts after 200 ms without
   // load.
   Duration grow_window(Duration start_time, double size, Duration round_trip_time) {
@@ -78,6 +96,8 @@ class ModelledLink {
   Queue upstream_;
   Duration idle_time_{};
   double token_size_ = 0;
+  Duration packet_start_time_{};  // Of the newest packet.
+  size_t packet_message_count_ = 0;
   double segment_count_ = 10;
   Duration window_end_time_{};
 };

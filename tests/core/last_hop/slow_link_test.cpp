@@ -67,6 +67,32 @@ TEST(SlowLink, ThreeStudiosWithSoundAreSteadyAt1200Kbps) {
   }
 }
 
+// Twice a second, the page reads nothing for up to max_stall_ms.
+std::function<Duration(Duration)> make_stalling_reader(uint64_t seed, uint64_t max_stall_ms) {
+  return [=](Duration time) -> Duration {
+    Random random((seed * 1000) + (time / 500ms));
+    const Duration start_time = (time / 500ms * 500ms) + (1ms * random.draw_index(300));
+    const Duration end_time = start_time + (1ms * random.draw_index(max_stall_ms));
+    return time >= start_time && time < end_time ? end_time : time;
+  };
+}
+
+TEST(SlowLink, ThreeStudiosWithSoundAreSteadyAlthoughTcpJoinsMessagesAndThePageStalls) {
+  ShowOptions options{.cameras = std::vector<CameraOptions>(6, {.layer_sizes = {1500, 2500, 3000}}),
+                      .audio_track_count = 2,
+                      .audio_size = 270,
+                      .audio_delay = 65ms};
+  for (size_t index = 0; index < 6; ++index) options.cameras[index].delay = index % 3 == 0 ? 3ms : 45ms;
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    LinkOptions link = make_slowing_link(1.15 + (0.001 * static_cast<double>(seed)));
+    link.burst_size = 4000;
+    link.packet_size = seed % 2 == 0 ? 3028 : 1514;
+    link.get_read_time = make_stalling_reader(seed, 60);
+    SCOPED_TRACE(seed);
+    EXPECT_GE(count_deliveries(options, link, kPartialFrames, 7s).frames[2][0], kFrameCount - 3);
+  }
+}
+
 TEST(SlowLink, RefusesWhatDoesNotFitAndNamesTheLastHop) {
   Show show(make_six_streams());
   ShowViewer& viewer = show.add_viewer(make_link(1.2));
