@@ -2,7 +2,7 @@
 """Loads real edges, or nginx with Nchan, with browsers over TLS in a private network namespace. Prints a JSON summary.
 
 30% of the spectators join first, and the others in a burst. A window of measurement follows, with the optional fault
-or mass switch after its first third. The exit code is 1 if a promise was violated. docs/public-show.md has results.
+or mass switch after its first third. The exit code is 1 if a promise was violated. docs/benchmarks.md has results.
 """
 
 import argparse
