@@ -110,10 +110,11 @@ bool LinkBudget::record_round_trip(TimePoint now, const LinkModel::Delivery& del
 }
 
 bool LinkBudget::advance(TimePoint now, const LinkDemand& demand, bool may_probe) {
-  if (!rate_) return false;
+  if (!was_recently_full()) return false;
   if (probe_ && now > probe_->timeout_time) end_probe(now);
-  if (demand.requested_rate <= *rate_) {
+  if (!rate_ || demand.requested_rate <= *rate_) {
     if (now < refusal_time_ + kUnusedLimitLifetime) return false;
+    refusal_time_ = kDistantPast;
     rate_.reset();
     probe_.reset();
     return true;

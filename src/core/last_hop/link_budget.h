@@ -37,9 +37,11 @@ class LinkBudget {
   [[nodiscard]] BitRate get_capacity() const { return capacity_; }
   // For LinkModel::set_pacing_limit.
   [[nodiscard]] std::optional<BitRate> get_pacing_limit() const;
+  // Stays true for a while after everything fits again, since the link may then have no room to spare.
+  [[nodiscard]] bool was_recently_full() const { return refusal_time_ != kDistantPast; }
   [[nodiscard]] bool is_probing() const { return probe_.has_value(); }
 
-  // These three return whether get_rate has changed.
+  // These three return whether get_rate or was_recently_full has changed.
   // A frame is dropped that an ample link would have delivered in time.
   bool record_drop(TimePoint now, const LinkModel& link, const LinkDemand& demand);
   bool record_delivery(TimePoint now, const LinkModel::Delivery& delivery, const LinkDemand& demand);
@@ -73,7 +75,7 @@ class LinkBudget {
   TimePoint interval_start_time_ = kNever;  // The next probe is due probe_interval_ later.
   Duration probe_interval_{};
   TimePoint raise_time_ = kDistantPast;
-  TimePoint refusal_time_ = kDistantPast;  // When the budget last refused anything.
+  TimePoint refusal_time_ = kDistantPast;  // When the budget last refused anything, if that was recently.
   TimePoint drop_time_ = kDistantPast;     // Drops before it count as the previous one.
   LeakyBucket drop_bucket_;
   Duration round_trip_time_{};

@@ -62,6 +62,24 @@ bool is_worse_state(StreamState state, StreamState other) {
   return std::pair(state != StreamState::kFlowing, state) > std::pair(other != StreamState::kFlowing, other);
 }
 
+// The rates of a scene in motion change many times a second, and each status costs a slow link as much as an instant.
+// A page reads no rate, so its descriptors change only with what it does read.
+void keep_equivalent_descriptors(const StreamStatus& previous, StreamStatus& status) {
+  constexpr Duration kPublishDelayTolerance = 5ms;
+  constexpr int kPeriodToleranceDivisor = 50;
+  for (size_t layer = 0; layer < std::min(previous.layers.size(), status.layers.size()); ++layer) {
+    const TrackDescriptor& kept = previous.layers[layer].descriptor;
+    TrackDescriptor candidate = status.layers[layer].descriptor;
+    candidate.rate = kept.rate;
+    candidate.burst_size = kept.burst_size;
+    if (std::chrono::abs(candidate.period - kept.period) <= kept.period / kPeriodToleranceDivisor)
+      candidate.period = kept.period;
+    if (std::chrono::abs(candidate.publish_delay - kept.publish_delay) <= kPublishDelayTolerance)
+      candidate.publish_delay = kept.publish_delay;
+    if (candidate == kept) status.layers[layer].descriptor = kept;
+  }
+}
+
 }  // namespace
 
 void ViewService::set_request(TimePoint now, ViewerSession& session, ViewRequest request) {
@@ -224,7 +242,7 @@ LayerStatus ViewService::restrict_layer(TimePoint now, const ViewerSession& sess
   if (layer >= entry.link_limit) return refuse_layer(StreamState::kNoBandwidth, make_link_detail());
   // On a full link, an admitted upper layer follows all of layer 0, and may miss its instant.
   if (layer > 0 && session.accepts_partial_frames() && status.detail.cause == RefusalCause::kNone &&
-      session.link_admitted_rate < session.link_demand.requested_rate)
+      (session.link_admitted_rate < session.link_demand.requested_rate || session.link.budget.was_recently_full()))
     status.detail = make_link_detail();
   if (layer >= entry.egress_limit) return refuse_layer(StreamState::kNoBandwidth, egress_refusal_);
   if (layer >= entry.cpu_limit)
@@ -263,8 +281,9 @@ void ViewService::update_statuses(TimePoint now, ViewerSession& session) {
   };
   for (const ViewEntry& entry :
        std::span(session.entries).first(context_.sources.is_active ? session.entries.size() : 0)) {
-    const StreamStatus& status = view.streams.emplace_back(make_status(now, session, entry));
+    StreamStatus& status = view.streams.emplace_back(make_status(now, session, entry));
     const auto previous = std::ranges::find(session.statuses, status.stream, &StreamStatus::stream);
+    if (session.is_stream() && previous != session.statuses.end()) keep_equivalent_descriptors(*previous, status);
     const bool was_refused = previous != session.statuses.end() && is_refusal(previous->state);
     if (is_refusal(status.state) && !was_refused && entry.is_ranked) ++session.refusal_count;
     for (const SiteId site : {status.detail.site, status.detail.peer_site}) add_site_name(site);

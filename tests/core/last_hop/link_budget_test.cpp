@@ -56,6 +56,15 @@ TEST_F(LinkBudgetProbe, ContinuesPastSlowPhasesWhileTheCongestionWindowGrows) {
   EXPECT_EQ(budget_.get_rate(), std::nullopt);
 }
 
+TEST_F(LinkBudgetProbe, ALinkThatJustFitsEverythingCountsAsFullForTenSeconds) {
+  for (const double mbps : {10.0, 18.0}) deliver_phase(mbps);
+  ASSERT_EQ(budget_.get_rate(), std::nullopt);
+  EXPECT_FALSE(budget_.advance(now_ + 9s, demand_, /*may_probe=*/true));
+  EXPECT_TRUE(budget_.was_recently_full());
+  EXPECT_TRUE(budget_.advance(now_ + 10s, demand_, /*may_probe=*/true));
+  EXPECT_FALSE(budget_.was_recently_full());
+}
+
 TEST_F(LinkBudgetProbe, EndsAfterThreePhasesAtTheRateOfAFasterLink) {
   for (const double mbps : {2.5, 4.0, 6.0, 6.1, 5.9, 6.0}) deliver_phase(mbps);
   EXPECT_FALSE(budget_.is_probing());

@@ -104,6 +104,41 @@ TEST(SlowLink, RefusesWhatDoesNotFitAndNamesTheLastHop) {
   EXPECT_EQ(show.demand.streams.at({kSite, 5}).viewer_counts[0], 0);
 }
 
+// Known issue: the cause is stated only with the first reduction of the budget.
+TEST(SlowLink, ExpectedFailureTheFirstMissingLayersHaveNoCause) {
+  Show show(make_six_streams());
+  const ShowViewer& viewer = show.add_viewer(make_slowing_link(4.8));
+  show.run_for(2s);
+  Duration causeless_time{};
+  for (int step = 0; step < 600; ++step) {
+    show.run_for(10ms);
+    if (viewer.get_cause(5) == RefusalCause::kNoFrames) causeless_time += 10ms;
+  }
+  EXPECT_GT(causeless_time, 0ms);
+  EXPECT_LT(causeless_time, 1s);
+  EXPECT_EQ(viewer.get_cause(5), RefusalCause::kLastHopFull);
+}
+
+TEST(SlowLink, CarriesNoStatusForARateThatVaries) {
+  const auto measure_received_size = [](double rate_step, Duration period_step) {
+    Show show(make_six_streams());
+    const ShowViewer& viewer = show.add_viewer();
+    show.measure(2s, 0s);
+    for (int step = 0; step < 30; ++step) {
+      StreamStatus status = show.make_status(0);
+      TrackDescriptor& descriptor = status.layers[0].descriptor;
+      descriptor.rate = descriptor.rate * (1 + (rate_step * (step % 2)));
+      descriptor.period += period_step * (step % 2);
+      show.send_input(UpstreamStatuses{.streams = {status}});
+      show.run_for(kPeriod);
+    }
+    return viewer.counts.received_size;
+  };
+  const size_t steady_size = measure_received_size(0, 0ms);
+  EXPECT_EQ(measure_received_size(0.2, 1ms), steady_size);
+  EXPECT_GT(measure_received_size(0, 10ms), steady_size);
+}
+
 TEST(SlowLink, KeepsTheFrameRateOfTheTopStream) {
   for (const double mbps : {0.6, 1.2, 2.0, 4.0})
     EXPECT_GE(count_deliveries(make_six_streams(), make_link(mbps, 5ms)).frames[0][0], kFrameCount) << mbps;

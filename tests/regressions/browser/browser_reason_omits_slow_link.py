@@ -6,8 +6,9 @@ Expected: the cause of each missing stream or layer is `last_hop_full`, as it is
 import collections
 import time
 
-from harness.browser import HTTP_PORT, STUDIO_URL, Page, start_studio
+from harness.browser import Page
 from harness.case import IS_CONTROL, require_condition, require_feature, run_case, run_command, wait_for_precondition
+from harness.wan_space import WanSpace
 
 START_VIEWER = """import("/viewcast.js").then(async ({ Viewer }) => {
   globalThis.causes = [];
@@ -20,19 +21,24 @@ START_VIEWER = """import("/viewcast.js").then(async ({ Viewer }) => {
 })"""
 
 
-def limit_browser_link():
+def limit_browser_link(port):
     run_command("ip", "link", "set", "lo", "mtu", 1500)
     for arguments in (
         "qdisc add dev lo root handle 1: htb",
         "class add dev lo parent 1: classid 1:1 htb rate 1mbit",
-        f"filter add dev lo u32 match ip sport {HTTP_PORT} 0xffff flowid 1:1",
+        f"filter add dev lo u32 match ip sport {port} 0xffff flowid 1:1",
     ):
         require_feature("tc with htb and u32", "tc", *arguments.split())
 
 
 def check_causes():
-    start_studio(camera_count=6, deadline_ms=300)
-    page = Page(f"{STUDIO_URL}/healthz")
+    space = WanSpace()
+    space.add_mesh("a", delay_ms=0, camera_count=6)
+    space.sites["a"]["http_keys"] = f'viewer_credential = "{space.get_credential("viewer", "a", "display")}"'
+    space.start_sites()
+    space.start_cameras("a", layer_sizes=[1500, 2500, 3000])
+    port = space.get_http_port("a", space.find_active_index("a"))
+    page = Page(f"http://127.0.0.1:{port}/healthz")
     page.call_method("evaluate", START_VIEWER)
 
     def take_causes():
@@ -41,7 +47,7 @@ def check_causes():
     wait_for_precondition(lambda: take_causes()["complete"], "a complete frame")
     time.sleep(2)
     if not IS_CONTROL:
-        limit_browser_link()
+        limit_browser_link(port)
         time.sleep(3)
     take_causes()
     time.sleep(5)
