@@ -22,4 +22,5 @@
   A gentler probe after a flat phase gained nothing. With real Chromium, the drain alone made the first case fail in 2 of 12 runs.
 - **Cost:** a route that grows by that much delays frames once by a round trip. A line that is already limited and falls further is refused layers
   up to 370 ms later. With stalls of 150 ms, 3% of lines still lose a stream for seconds.
+- [The second case had further causes.](bug-status-fills-slow-browser-line.md)
 - **Tests:** `SlowLink.ThreeStudiosWithSoundAreSteadyAlthoughTcpJoinsMessagesAndThePageStalls`, and three of `LinkBudgetProbe`. All four fail without the fix.
