@@ -52,6 +52,8 @@ internal static unsafe partial class Native
     [DllImport(ClientLibrary)]
     internal static extern void viewcast_track_client_destroy(IntPtr client);
     [DllImport(ClientLibrary)]
+    internal static extern Result viewcast_track_client_flush(NativeHandle client);
+    [DllImport(ClientLibrary)]
     internal static extern long viewcast_track_client_get_time_us(NativeHandle client);
     [DllImport(ClientLibrary)]
     internal static extern Result viewcast_track_client_get_space_clock(

@@ -5,6 +5,7 @@ namespace Viewcast;
 public sealed unsafe class TrackClient : IDisposable
 {
     private readonly NativeHandle _handle;
+    private int _disposeFlag;
 
     public TrackClient(
         ConnectionOptions connection, string? format = null, uint bitsPerSecond = 0, uint messagesPerSecond = 0)
@@ -93,7 +94,14 @@ public sealed unsafe class TrackClient : IDisposable
 
     public bool Wait(TimeSpan timeout) => CheckResult(viewcast_track_client_wait(_handle, timeout.ToMicroseconds()));
 
-    public void Dispose() => _handle.Dispose();
+    public void FlushMessages() => CheckResult(viewcast_track_client_flush(_handle));
+
+    /// <summary>Calls <see cref="FlushMessages"/>, and frees the client even if that throws.</summary>
+    public void Dispose()
+    {
+        if (System.Threading.Interlocked.Exchange(ref _disposeFlag, 1) != 0) return;
+        using (_handle) FlushMessages();
+    }
 }
 
 /// <summary>A copy of a viewcast_track_info.</summary>

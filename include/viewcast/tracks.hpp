@@ -33,6 +33,8 @@ class TrackClient {
     detail::check_result(viewcast_track_client_publish_message_with_error(get_handle(), payload, payload_size,
                                                                           capture_time_us, capture_time_error_us));
   }
+  // The destructor cannot report lost messages, so a publisher calls this first.
+  void flush_messages() { detail::check_result(viewcast_track_client_flush(get_handle())); }
   void set_subscriptions(const std::vector<std::string>& tracks) {
     const std::vector<const char*> names = detail::get_c_strings(tracks);
     detail::check_result(viewcast_track_client_set_subscriptions(get_handle(), names.data(), names.size()));

@@ -5,6 +5,7 @@ import cmath
 import math
 import socket
 import subprocess
+import sys
 import threading
 import time
 
@@ -108,14 +109,36 @@ class TrackTest(SiteTestCase):
             with self.subTest(message):
                 self.assertRaisesRegex(viewcast.Error, message, call)
 
+    def bind_silent_address(self):
+        silent_socket = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+        silent_socket.bind(("127.0.0.1", 0))
+        return f"127.0.0.1:{silent_socket.getsockname()[1]}"
+
     def test_closing_a_publisher_without_a_gateway_ends(self):
-        with socket.socket(type=socket.SOCK_DGRAM) as silent_socket:
-            silent_socket.bind(("127.0.0.1", 0))
-            address = f"127.0.0.1:{silent_socket.getsockname()[1]}"
-            start_time_s = time.monotonic()
-            with tracks.TrackClient([address], self.site.get_credential("track-music")) as publisher:
-                publisher.publish_message(b"go")
-            self.assertTrue(2.9 < time.monotonic() - start_time_s < TIMEOUT_S)
+        start_time_s = time.monotonic()
+        with (
+            self.assertRaisesRegex(viewcast.Error, "no gateway has acknowledged the last 1 of 1 messages"),
+            tracks.TrackClient([self.bind_silent_address()], self.site.get_credential("track-music")) as publisher,
+        ):
+            publisher.publish_message(b"go")
+        self.assertTrue(2.9 < time.monotonic() - start_time_s < TIMEOUT_S)
+        self.assertRaisesRegex(ValueError, "is closed", publisher.get_time_us)
+
+    def test_a_script_that_never_closes_its_publisher_delivers_its_message_or_reports_the_loss(self):
+        script = "import sys, viewcast.tracks as t; c = t.TrackClient(sys.argv[2:], sys.argv[1]); c.publish_message(b'go')"
+        command = [sys.executable, "-c", script, self.site.get_credential("track-music")]
+        self.subscriber.set_reliable_subscriptions(["studio/music"])
+        wait_until(lambda: self.subscriber.list_tracks() is not None, str)
+        self.assertEqual(run_program(*command, self.site.address).stderr, "")
+        self.assertEqual(wait_until(self.subscriber.poll_message, str).payload, b"go")
+        self.assertIn("no gateway has acknowledged", run_program(*command, self.bind_silent_address()).stderr)
+
+    def test_live_audio_that_reaches_no_gateway_fails(self):
+        connection = ["--gateway", self.bind_silent_address(), "--credential", self.site.get_credential("track-music")]
+        command = [EXECUTABLE, "audio", "send", *connection, "--max-capture-delay-ms", "200", "--channels", "1"]
+        result = subprocess.run(command, input=bytes(9600), capture_output=True, timeout=TIMEOUT_S, check=False)
+        self.assertEqual(result.returncode, 1, result.stderr)
+        self.assertIn(b"no gateway has acknowledged", result.stderr)
 
     def test_exceeding_the_declared_rate_is_an_error(self):
         publisher = self.create_client("track-music", bits_per_second=100, messages_per_second=1)

@@ -5,12 +5,13 @@ import os
 import struct
 import threading
 import time
+import weakref
 from collections.abc import Iterator, Sequence
 from ctypes import POINTER, byref, c_bool, c_char_p, c_int, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
 from dataclasses import dataclass
 
 from . import _native, _structs
-from ._client import Client, make_connection_options
+from ._client import Client, Handle, make_connection_options
 from ._layout import Vector
 from ._native import _blocking_library, _declare_function
 
@@ -25,6 +26,7 @@ _create = _declare_function(
     "track_client_create_with_size", c_int, c_void_p, c_size_t, c_void_p, library=_blocking_library
 )
 _destroy = _declare_function("track_client_destroy", None, c_void_p, library=_blocking_library)
+_flush = _declare_function("track_client_flush", c_int, c_void_p, library=_blocking_library)
 _get_time_us = _declare_function("track_client_get_time_us", c_int64, c_void_p)
 _get_space_clock = _declare_function("track_client_get_space_clock", c_int, c_void_p, c_void_p, c_void_p)
 _publish_message = _declare_function(
@@ -164,6 +166,28 @@ class TrackClient(Client):
         self._result_lock = threading.Lock()
         # Default capture times must reach the library in the order in which they were read.
         self._publish_lock = threading.RLock()
+        # It also runs for a client that is never closed, at the latest at exit. Python then prints its error.
+        self._final_flush = weakref.finalize(self, _flush_handle, self._get_handle(), os.getpid())
+
+    def flush_messages(self) -> None:
+        """Waits up to 3 s for a gateway. Raises Error if none knows of the last published messages."""
+        _check_publish_result(_flush(self._get_handle()))
+
+    def close(self) -> None:
+        """Flushes the messages, and frees the client even if that raises Error. Later calls raise ValueError."""
+        super().close()
+        try:
+            self._final_flush()
+        except _native.Error as error:
+            raise error.with_traceback(None) from None  # Its frames would keep the handle alive.
+
+    def __exit__(self, *exception: object) -> None:
+        try:
+            self.close()
+        except _native.Error as error:
+            if not isinstance(exception[1], Exception):
+                raise
+            exception[1].add_note(str(error))
 
     def get_time_us(self) -> int:
         return _get_time_us(self._get_handle())
@@ -188,9 +212,7 @@ class TrackClient(Client):
             _native.check_integer("capture_time_us", time_us, 1 << 63)
             error_us = _native.check_integer("capture_time_error_us", capture_time_error_us, 1 << 63)
             result = _publish_message(self._get_handle(), data, len(data), time_us, error_us)
-        if result == _ERROR_LIMIT:
-            raise LimitError(_native.get_last_error().decode(errors="replace"))
-        _native.check_result(result)
+        _check_publish_result(result)
 
     def set_subscriptions(self, tracks: Sequence[str]) -> None:
         """Each is SITE/NAME, where either part may be *."""
@@ -241,6 +263,18 @@ class TrackClient(Client):
     def get_connection_error(self) -> str | None:
         error = _get_connection_error(self._get_handle())
         return None if error is None else error.decode()
+
+
+def _check_publish_result(result: int) -> None:
+    if result == _ERROR_LIMIT:
+        raise LimitError(_native.get_last_error().decode(errors="replace"))
+    _native.check_result(result)
+
+
+def _flush_handle(handle: Handle, process_id: int) -> None:
+    # A forked child has no library thread that could send, and an older library lacks the function.
+    if os.getpid() == process_id and hasattr(_blocking_library, "viewcast_track_client_flush"):
+        _check_publish_result(_flush(handle))
 
 
 def _copy_info(info: _Info) -> TrackInfo:

@@ -77,6 +77,28 @@ void viewcast_track_client_destroy(viewcast_track_client* client) {
   owner->socket_host.stop_thread();
 }
 
+viewcast_result viewcast_track_client_flush(viewcast_track_client* client) {
+  return guard_call([&] {
+    TrackEndpoint& endpoint = require_argument(client, "client").endpoint;
+    auto lock = endpoint.lock_state();
+    const TrackPublisher* publisher = endpoint.find_publisher();
+    if (publisher == nullptr) return VIEWCAST_OK;
+    const uint64_t first_sequence = publisher->get_announced_sequence() + 1;
+    const uint64_t last_sequence = publisher->get_last_sequence();
+    const TimePoint end_time = endpoint.get_time() + kLingerTimeout;
+    while (client->socket_host.get_thread_error() == nullptr && !endpoint.is_replaced() &&
+           endpoint.get_time() < end_time &&
+           (publisher->get_announced_sequence() < last_sequence ||
+            publisher->has_undelivered_message(first_sequence, last_sequence))) {
+      lock.unlock();
+      std::this_thread::sleep_for(kLingerPollInterval);
+      lock.lock();
+    }
+    const auto error = endpoint.find_flush_error(last_sequence);
+    return error ? report_error(error->result, error->message.c_str()) : VIEWCAST_OK;
+  });
+}
+
 int64_t viewcast_track_client_get_time_us(viewcast_track_client* client) {
   return client->endpoint.get_api_time_us();
 }

@@ -62,6 +62,21 @@ std::optional<TrackEndpoint::PublishError> TrackEndpoint::publish_message(ByteSp
   return error ? std::optional(PublishError{.message = *error}) : std::nullopt;
 }
 
+std::optional<TrackEndpoint::PublishError> TrackEndpoint::find_flush_error(uint64_t last_sequence) const {
+  if (!publisher_ || publisher_->get_announced_sequence() >= last_sequence) return std::nullopt;
+  const char* connection_error = get_connection_error();
+  PublishError error{VIEWCAST_ERROR_SYSTEM, connection_error != nullptr ? connection_error : "no gateway answers"};
+  if (is_replaced_) {
+    error = {VIEWCAST_ERROR_REPLACED, kReplacedMessage};
+  } else if (const DataGrant* grant = find_active_grant(); grant != nullptr && !grant->error.empty()) {
+    error = {VIEWCAST_ERROR_LIMIT, grant->error};
+  }
+  error.message = fmt::format("no gateway has acknowledged the last {} of {} messages of track {}/{}: {}",
+                              last_sequence - publisher_->get_announced_sequence(), last_sequence,
+                              get_identity().site_name, get_identity().viewer_name, error.message);
+  return error;
+}
+
 DataSubscriber& TrackEndpoint::get_subscriber() {
   if (!subscriber_) throw InputError("subscribing needs a viewer's credential, and this is a track's");
   return *subscriber_;

@@ -49,6 +49,10 @@ class TrackEndpoint final : public ClientEndpoint, private GatewayChannel {
   [[nodiscard]] bool is_delivery_pending(Duration max_age) const {
     return publisher_ && !is_replaced_ && publisher_->get_last_undelivered_time() > get_time() - max_age;
   }
+  // Null for a subscriber.
+  [[nodiscard]] const TrackPublisher* find_publisher() const { return publisher_.get(); }
+  // Empty if a gateway knows of every message up to last_sequence. See TrackPublisher::get_announced_sequence.
+  [[nodiscard]] std::optional<PublishError> find_flush_error(uint64_t last_sequence) const;
   [[nodiscard]] bool is_replaced() const { return is_replaced_; }
 
  private:

@@ -18,6 +18,8 @@ constexpr Duration kResendDelay = 40ms;
 // A backlog leaves in bursts that fit the event queue of each hop.
 constexpr size_t kMaxBurstPacketCount = 32;
 constexpr Duration kBurstInterval = 1ms;
+// Of the packets without a receipt. If a receipt names only an older one, announced_sequence_ waits for the next.
+constexpr size_t kMaxAnnouncementCount = 4096;
 // From a message to the first idle report.
 constexpr Duration kIdleReportDelay = 250ms;
 // Late messages travel only as repairs, for which a DataHop has this multiple of the wire rate, and this minimum.
@@ -74,6 +76,10 @@ void TrackPublisher::receive_grant(PeerId gateway, ByteSpan value) {
     return entry.second.is_sent && (number >= min_number || sent_packets_.contains(number)) &&
            receipt.has_number(number);
   });
+  // The receipt's highest number is never in a gap.
+  const auto announcement_end = pending_announcements_.lower_bound(receipt.next_number);
+  if (announcement_end != pending_announcements_.begin()) announced_sequence_ = std::prev(announcement_end)->second;
+  pending_announcements_.erase(pending_announcements_.begin(), announcement_end);
   gateways_[gateway].grant = std::move(*grant);
 }
 
@@ -184,6 +190,12 @@ TimePoint TrackPublisher::get_last_undelivered_time() const {
   return undelivered_packets_.empty() ? kDistantPast : undelivered_packets_.rbegin()->second.publish_time;
 }
 
+bool TrackPublisher::has_undelivered_message(uint64_t first_sequence, uint64_t last_sequence) const {
+  return std::ranges::any_of(std::views::values(undelivered_packets_), [&](const UndeliveredPacket& packet) {
+    return packet.sequence >= first_sequence && packet.sequence <= last_sequence;
+  });
+}
+
 uint64_t TrackPublisher::count_unacknowledged_messages() const {
   std::set<uint64_t> sequences;
   for (const SentPacket& packet : std::views::values(sent_packets_)) sequences.insert(packet.unacknowledged_sequence);
@@ -224,6 +236,10 @@ TimePoint TrackPublisher::send_new_packets(TimePoint now) {
     stamp_packet(now, packet);
     if (const auto entry = undelivered_packets_.find(packet.packet_number); entry != undelivered_packets_.end())
       entry->second.is_sent = true;
+    const std::optional<IdleReportPayload> report = parse_idle_report(packet);
+    pending_announcements_[packet.packet_number] = report ? report->last_sequence : packet.sequence;
+    if (pending_announcements_.size() > kMaxAnnouncementCount)
+      pending_announcements_.erase(pending_announcements_.begin());
     const SentPacket& sent =
         sent_packets_[packet.packet_number] = {packet.capture_time, packet.sequence, encode_message(packet)};
     for (auto& [peer, gateway] : gateways_) {

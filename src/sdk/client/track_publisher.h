@@ -48,6 +48,12 @@ class TrackPublisher {
   [[nodiscard]] uint64_t count_undelivered_messages() const;
   // When the newest of those messages was published, or kDistantPast.
   [[nodiscard]] TimePoint get_last_undelivered_time() const;
+  // Whether one of those messages has a sequence number from first_sequence to last_sequence.
+  [[nodiscard]] bool has_undelivered_message(uint64_t first_sequence, uint64_t last_sequence) const;
+  [[nodiscard]] uint64_t get_last_sequence() const { return last_sequence_; }
+  // The highest sequence number in a packet or an idle report that a gateway has acknowledged. Reliable subscribers get
+  // each message up to it or a gap. After an exit, they never learn of the later ones.
+  [[nodiscard]] uint64_t get_announced_sequence() const { return announced_sequence_; }
 
  private:
   struct Gateway {
@@ -88,6 +94,10 @@ class TrackPublisher {
   PeerId admitting_gateway_ = PeerId::kNone;  // The last one of record_admission.
   Duration retention_time_;  // Of packets_ and sent_packets_: the deadline, once a gateway has stated it.
   uint64_t last_sequence_ = 0;
+  uint64_t announced_sequence_ = 0;
+  // The sequence number that each sent packet states, by packet number, until a receipt reaches it. A receipt may arrive
+  // after the packet's deadline.
+  std::map<uint64_t, uint64_t> pending_announcements_;
   // From the capture of the last message to its publication. Idle reports allow the next one a deadline more.
   Duration publish_delay_{};
   uint64_t last_private_sequence_ = 0;

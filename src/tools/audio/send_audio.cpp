@@ -52,6 +52,7 @@ class AudioSender {
     }
     run_with_file_name(options_.path, [this] { send_chunks(); });
     std::this_thread::sleep_for(kStatusInterval);  // The library's thread sends the last packet's second copy.
+    client_.flush_messages();
   }
 
  private:

@@ -30,6 +30,7 @@ TEST(TrackPublisherTest, CountsTheMessagesThatNoGatewayHasAcknowledged) {
   publish_message(10);
   publish_message(2 * kDataFragmentSize);
   EXPECT_EQ(publisher.count_unacknowledged_messages(), 2);
+  EXPECT_EQ(publisher.get_announced_sequence(), 0);
   publisher.receive_grant(peer.gateway, encode_message(DataGrant{.deadline = 300ms, .receipt = {.next_number = 3}}));
   EXPECT_EQ(publisher.count_unacknowledged_messages(), 1);
   network.run_for(1s);
@@ -50,6 +51,7 @@ TEST(TrackPublisherTest, CountsTheMessagesThatNoGatewayHasAcknowledged) {
   // A late message is only stored. It is undelivered, as the second one is, until a subscriber requests it.
   EXPECT_FALSE(publisher.queue_message(peer.get_time(), ByteVector(10), peer.get_time() - 1s, 0us));
   EXPECT_EQ(publisher.count_undelivered_messages(), 2);
+  EXPECT_EQ(publisher.get_announced_sequence(), 2);
   const DataRepairRequest request{.track = descriptor.get_id(), .messages = {{2}, {3}}};
   publisher.receive_repair_request(peer.get_time(), peer.gateway, encode_message(request));
   EXPECT_EQ(publisher.count_undelivered_messages(), 0);
@@ -61,6 +63,7 @@ TEST(TrackPublisherTest, CountsTheMessagesThatNoGatewayHasAcknowledged) {
   EXPECT_EQ(publisher.count_undelivered_messages(), 1);
   publisher.receive_grant(peer.gateway, encode_message(DataGrant{.deadline = 300ms, .receipt = {.next_number = 99}}));
   EXPECT_EQ(publisher.count_undelivered_messages(), 0);
+  EXPECT_EQ(publisher.get_announced_sequence(), 4);
 
   // The rest of a backlog stays undelivered while it is being fetched.
   for (int index = 0; index < 2; ++index)
