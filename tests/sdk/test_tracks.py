@@ -3,6 +3,7 @@
 import array
 import cmath
 import math
+import os
 import socket
 import subprocess
 import sys
@@ -136,9 +137,16 @@ class TrackTest(SiteTestCase):
     def test_live_audio_that_reaches_no_gateway_fails(self):
         connection = ["--gateway", self.bind_silent_address(), "--credential", self.site.get_credential("track-music")]
         command = [EXECUTABLE, "audio", "send", *connection, "--max-capture-delay-ms", "200", "--channels", "1"]
-        result = subprocess.run(command, input=bytes(9600), capture_output=True, timeout=TIMEOUT_S, check=False)
-        self.assertEqual(result.returncode, 1, result.stderr)
-        self.assertIn(b"no gateway has acknowledged", result.stderr)
+        sender = self.site.start_process(command, stdin=subprocess.PIPE)
+
+        def write_samples():
+            os.write(sender.process.stdin.fileno(), bytes(1920))
+            return "track-music.pem at " in sender.read_log()  # It reports its connection when it publishes.
+
+        with sender.process.stdin:
+            wait_until(write_samples, sender.read_log)
+        self.assertEqual(sender.process.wait(TIMEOUT_S), 1, sender.read_log())
+        self.assertIn("no gateway has acknowledged", sender.read_log())
 
     def test_exceeding_the_declared_rate_is_an_error(self):
         publisher = self.create_client("track-music", bits_per_second=100, messages_per_second=1)

@@ -7,6 +7,8 @@
 #include <set>
 #include <utility>
 
+#include "core/data_tracks/data_publishers.h"
+
 namespace viewcast {
 namespace {
 
@@ -16,6 +18,8 @@ constexpr size_t kMaxTableSize = 4 * DataEpochTable::kMaxSiteEpochCount;
 constexpr Duration kAdmissionTimeout = 3s;
 // A restarted gateway has its siblings' entries after this time.
 constexpr Duration kReplicaTimeout = 3s;
+// The rest of a longer interval between two updates is a pause of this process, in which no entry could arrive.
+constexpr Duration kMaxUpdateInterval = 500ms;
 // An epoch is streaming while its messages are at most this far apart.
 constexpr Duration kMaxStreamingInterval = 2s;
 // Siblings derive the same id for an epoch's placeholder.
@@ -95,7 +99,7 @@ void DataEpochTable::restore_records(TimePoint now, std::span<const DataEpochRec
     epoch->activity_time = activity_time;
     epoch->is_closed = record.is_closed;
     epoch->is_end_unknown = record.is_end_unknown;
-    restore_time_ = now;
+    restore_time_ = update_time_ = now;
   }
 }
 
@@ -105,6 +109,7 @@ bool DataEpochTable::merge_entries(TimePoint now, PeerId sibling, std::span<cons
            (!entry.end_time || is_valid_clock_value(entry.end_time->time_since_epoch()));
   };
   if (!std::ranges::all_of(entries, is_valid)) return false;
+  for (Epoch& epoch : std::views::values(epochs_)) epoch.running_siblings.erase(sibling);
   // An entry without an end_time may have just ended. It then precedes the start of its successor.
   std::map<DataTrackId, TimePoint> max_times;
   for (const DataEpochEntry& entry : std::views::reverse(entries)) {
@@ -115,6 +120,7 @@ bool DataEpochTable::merge_entries(TimePoint now, PeerId sibling, std::span<cons
     Epoch* epoch = find_or_add_epoch({descriptor.get_id(), descriptor.epoch}, time);
     if (epoch == nullptr) continue;
     max_time = std::min(max_time, epoch->start_time) - 1us;
+    if (!entry.end_time) epoch->running_siblings.insert(sibling);
     if (entry.end_time && !entry.is_end_unknown && last_sequence >= epoch->summary.get_last_sequence() &&
         std::exchange(epoch->is_end_unknown, false))
       ++revision_;
@@ -186,10 +192,14 @@ std::vector<DataEpochTable::Epochs::iterator> DataEpochTable::remove_old_epochs(
 }
 
 void DataEpochTable::add_placeholder_epochs(TimePoint now) {
-  if (context_.config.site_gateways.size() > 1 && now < restore_time_ + kReplicaTimeout) return;
+  const Duration interval = std::min(now - std::exchange(update_time_, now), kMaxUpdateInterval);
+  const auto is_alive = [&](PeerId sibling) { return is_client_alive(now, context_, sibling); };
   for (auto& [key, epoch] : epochs_) {
     const auto& [track, id] = key;
-    if (!epoch.is_end_unknown || !epoch.descriptor ||
+    std::erase_if(epoch.running_siblings, [this](PeerId sibling) { return !context_.peers.contains(sibling); });
+    if (!epoch.is_end_unknown || !epoch.descriptor) continue;
+    epoch.sibling_silence = std::ranges::any_of(epoch.running_siblings, is_alive) ? 0us : epoch.sibling_silence + interval;
+    if ((context_.config.site_gateways.size() > 1 && epoch.sibling_silence < kReplicaTimeout) ||
         !(has_successor(now, track, id) || is_log_expired(now, track, id)))
       continue;
     Epoch* placeholder = find_or_add_epoch({track, id ^ kPlaceholderEpochMask}, epoch.start_time + 1us);

@@ -16,6 +16,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 
 #include "core/gateway_context/gateway_context.h"
@@ -95,6 +96,8 @@ class DataEpochTable {
     bool is_listed = true;
     bool is_closed = false;
     uint64_t merged_sequence = 0;  // The last of its messages that its track's MergedEpoch covers.
+    std::set<PeerId> running_siblings;  // Whose newest entry has no end_time, so they will state the end.
+    Duration sibling_silence{};  // While is_end_unknown: how long this process has run without such a sibling alive.
   };
   struct MergedEpoch {
     DataTrackDescriptor descriptor;
@@ -113,7 +116,7 @@ class DataEpochTable {
   // the unlisted ones stay in the table, because a subscriber may still request them.
   std::vector<Epochs::iterator> remove_old_epochs(TimePoint now);
   void merge_epoch(const Key& key, Epoch& epoch);
-  // For each epoch whose end is unknown, once its publisher can no longer state it.
+  // For each epoch whose end is unknown, once neither its publisher nor a sibling can state it.
   void add_placeholder_epochs(TimePoint now);
   // Null unless `epoch` is the id of the track's merged epoch.
   [[nodiscard]] const MergedEpoch* find_merged_epoch(const DataTrackId& track, uint32_t epoch) const;
@@ -124,6 +127,7 @@ class DataEpochTable {
   uint64_t revision_ = 0;
   uint64_t urgent_revision_ = 0;
   TimePoint restore_time_ = kDistantPast;
+  TimePoint update_time_ = kDistantPast;
 };
 
 }  // namespace viewcast

@@ -25,12 +25,15 @@ class ReliableChecker {
         std::ranges::find(track_.publishers, range.format, [](const auto* record) { return record->source.format; }) -
         track_.publishers.begin());
     const PublisherRecord& publisher = *track_.publishers.at(index);
-    // After a crash of all its gateways, a site reports the unknown end of an exited publisher as a placeholder epoch.
-    if (!track_.keeps_ended_epochs && publisher.source.end_time != Duration::max() && range.is_gap &&
-        range.first_sequence == 1 && range.end_sequence == 2 && placeholder_indexes_.insert(index).second)
-      return std::nullopt;
-    auto& [first_sequence, end_sequence] = polled_ranges_[index];
     const auto fail = [&](std::string_view kind) { return make_verdict(kind, publisher, range.first_sequence); };
+    // After a crash of all its gateways, a site reports the unknown end of an exited publisher as a placeholder epoch.
+    if (range.is_gap && subscriber_.gaps.at(track_.id).at(gap_count_++).epoch != publisher.epoch) {
+      if (!track_.keeps_ended_epochs && publisher.source.end_time != Duration::max() && range.first_sequence == 1 &&
+          range.end_sequence == 2 && placeholder_indexes_.insert(index).second)
+        return std::nullopt;
+      return fail("reliable.false_gap");
+    }
+    auto& [first_sequence, end_sequence] = polled_ranges_[index];
     if ((end_sequence != 0 && range.first_sequence != end_sequence) ||
         range.end_sequence > publisher.capture_times.size() + 1 || (index < newest_index_ && track_.keeps_ended_epochs))
       return fail("reliable.order");
@@ -86,6 +89,7 @@ class ReliableChecker {
   std::vector<std::pair<uint64_t, uint64_t>> polled_ranges_;  // By publisher: the first sequence number, and the end.
   std::set<size_t> placeholder_indexes_;  // Of the publishers whose one placeholder has been polled.
   size_t newest_index_ = 0;
+  size_t gap_count_ = 0;
 };
 
 }  // namespace

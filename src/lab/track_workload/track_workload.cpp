@@ -54,6 +54,7 @@ class PublisherProgram final : public Program, Endpoint {
         .bits_per_second = static_cast<uint32_t>(source_.payload_size * 8 * source_.messages_per_second),
         .messages_per_second = source_.messages_per_second};
     endpoint_ = std::make_unique<TrackEndpoint>(make_client_host(environment_), options, nullptr);
+    record_.epoch = endpoint_->find_publisher()->get_epoch();
     capture_time_ = std::max(now, 0us) + Duration(Random(environment_.seed).draw_index(get_period().count()));
     if (source_.starts_with_message) capture_time_ = now;
   }

@@ -33,6 +33,7 @@ struct PublisherRecord {
   std::vector<Duration> capture_times;  // By sequence, from 1.
   size_t acknowledged_count = 0;        // Some gateway has acknowledged each message up to this sequence number.
   std::string last_error;
+  uint32_t epoch = 0;
 };
 
 struct TrackDelivery {

@@ -88,7 +88,7 @@ viewcast_result viewcast_track_client_flush(viewcast_track_client* client) {
     const TimePoint end_time = endpoint.get_time() + kLingerTimeout;
     while (client->socket_host.get_thread_error() == nullptr && !endpoint.is_replaced() &&
            endpoint.get_time() < end_time &&
-           (publisher->get_announced_sequence() < last_sequence ||
+           (endpoint.has_unreported_loss(last_sequence) ||
             publisher->has_undelivered_message(first_sequence, last_sequence))) {
       lock.unlock();
       std::this_thread::sleep_for(kLingerPollInterval);

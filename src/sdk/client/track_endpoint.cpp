@@ -52,25 +52,31 @@ std::optional<TrackEndpoint::PublishError> TrackEndpoint::publish_message(ByteSp
   }
   const Duration capture_error = read_capture_time_error(capture_time_error_us);
   last_capture_time_us_ = capture_time_us;
-  if (is_replaced_) return PublishError{VIEWCAST_ERROR_REPLACED, kReplacedMessage};
-  const DataGrant* grant = find_active_grant();
+  if (std::optional<PublishError> refusal = find_refusal()) {
+    refused_sequence_ = publisher_->get_last_sequence();
+    return refusal;
+  }
   const std::optional<std::string> error =
-      grant != nullptr && !grant->error.empty()
-          ? grant->error
-          : publisher_->queue_message(get_time(), payload, from_api_time_us(capture_time_us), capture_error,
-                                      is_private);
+      publisher_->queue_message(get_time(), payload, from_api_time_us(capture_time_us), capture_error, is_private);
   return error ? std::optional(PublishError{.message = *error}) : std::nullopt;
 }
 
+std::optional<TrackEndpoint::PublishError> TrackEndpoint::find_refusal() const {
+  if (is_replaced_) return PublishError{VIEWCAST_ERROR_REPLACED, kReplacedMessage};
+  const DataGrant* grant = find_active_grant();
+  if (grant == nullptr || grant->error.empty()) return std::nullopt;
+  return PublishError{.message = grant->error};
+}
+
+bool TrackEndpoint::has_unreported_loss(uint64_t last_sequence) const {
+  return publisher_ && last_sequence > std::max(publisher_->get_announced_sequence(), refused_sequence_);
+}
+
 std::optional<TrackEndpoint::PublishError> TrackEndpoint::find_flush_error(uint64_t last_sequence) const {
-  if (!publisher_ || publisher_->get_announced_sequence() >= last_sequence) return std::nullopt;
+  if (!has_unreported_loss(last_sequence)) return std::nullopt;
   const char* connection_error = get_connection_error();
-  PublishError error{VIEWCAST_ERROR_SYSTEM, connection_error != nullptr ? connection_error : "no gateway answers"};
-  if (is_replaced_) {
-    error = {VIEWCAST_ERROR_REPLACED, kReplacedMessage};
-  } else if (const DataGrant* grant = find_active_grant(); grant != nullptr && !grant->error.empty()) {
-    error = {VIEWCAST_ERROR_LIMIT, grant->error};
-  }
+  PublishError error = find_refusal().value_or(
+      PublishError{VIEWCAST_ERROR_SYSTEM, connection_error != nullptr ? connection_error : "no gateway answers"});
   error.message = fmt::format("no gateway has acknowledged the last {} of {} messages of track {}/{}: {}",
                               last_sequence - publisher_->get_announced_sequence(), last_sequence,
                               get_identity().site_name, get_identity().viewer_name, error.message);

@@ -51,7 +51,9 @@ class TrackEndpoint final : public ClientEndpoint, private GatewayChannel {
   }
   // Null for a subscriber.
   [[nodiscard]] const TrackPublisher* find_publisher() const { return publisher_.get(); }
-  // Empty if a gateway knows of every message up to last_sequence. See TrackPublisher::get_announced_sequence.
+  // Whether an exit would lose the message with last_sequence, and neither a gateway nor the caller would know.
+  [[nodiscard]] bool has_unreported_loss(uint64_t last_sequence) const;
+  // Empty unless has_unreported_loss holds.
   [[nodiscard]] std::optional<PublishError> find_flush_error(uint64_t last_sequence) const;
   [[nodiscard]] bool is_replaced() const { return is_replaced_; }
 
@@ -75,6 +77,7 @@ class TrackEndpoint final : public ClientEndpoint, private GatewayChannel {
   }
 
   [[nodiscard]] const DataGrant* find_active_grant() const;
+  [[nodiscard]] std::optional<PublishError> find_refusal() const;
 
   PollTimeHandler on_poll_time_;
   GatewaySelector selector_;
@@ -83,6 +86,7 @@ class TrackEndpoint final : public ClientEndpoint, private GatewayChannel {
   std::unique_ptr<DataSubscriber> subscriber_;
   Duration deadline_ = TransportConfig().deadline;
   int64_t last_capture_time_us_ = INT64_MIN;
+  uint64_t refused_sequence_ = 0;  // The last one before publish_message returned a result of find_refusal.
   bool is_replaced_ = false;
 };
 

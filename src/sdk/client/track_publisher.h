@@ -50,6 +50,7 @@ class TrackPublisher {
   [[nodiscard]] TimePoint get_last_undelivered_time() const;
   // Whether one of those messages has a sequence number from first_sequence to last_sequence.
   [[nodiscard]] bool has_undelivered_message(uint64_t first_sequence, uint64_t last_sequence) const;
+  [[nodiscard]] uint32_t get_epoch() const { return publication_.epoch; }
   [[nodiscard]] uint64_t get_last_sequence() const { return last_sequence_; }
   // The highest sequence number in a packet or an idle report that a gateway has acknowledged. Reliable subscribers get
   // each message up to it or a gap. After an exit, they never learn of the later ones.
