@@ -11,3 +11,4 @@
 - **Cost:** Closing just after a message takes until its acknowledgement. It takes up to 3 s without a gateway, or after a late
   message that no subscriber requests.
 - **Remains:** A publisher that reaches no gateway in that time, or that is never closed, still loses its messages.
+  Its caller [learns of it](bug-closed-publisher-hides-lost-messages.md).

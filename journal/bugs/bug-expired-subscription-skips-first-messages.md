@@ -14,3 +14,6 @@
 - **Tests:** `AnUnansweredStartYieldsAGapForEachMessageThatTheSubscriptionMayCover`,
   `AnEndedEpochWithAnUnansweredStartYieldsItsGapBeforeItsSuccessor`, `AnEpochThatIsOlderThanTheSubscriptionNeedsNoRequest`, and that seed's
   stored schedule.
+- **Why that stays:** The subscriber holds message N and has no answer. Whether message N - 1 preceded the subscription is known only at the
+  publisher's site, so it must either withhold N for good or state a gap that may be false. A capture time of the previous message in every packet would
+  decide only that one message. `ExpectedFailureAnUnansweredStartYieldsAGapForEarlierMessages` shows it.

@@ -137,7 +137,7 @@ void DataSender::send_late_sample(TimePoint now, const DataPacket& packet) {
 
 void DataSender::send_repair(TimePoint now, PeerId peer, const DataRepair& repair) {
   const DataPacket packet = repair.packet.value_or(DataPacket{.track = repair.get_track(), .capture_time = now});
-  const Copy copy{.packet = repair.packet && repair.return_path.empty()
+  Copy copy{.packet = repair.packet && repair.return_path.empty()
                                 ? make_packet(now, packet, Topic::kDataPacket, encode_message(packet))
                                 : make_packet(now, packet, Topic::kDataRepair, encode_message(repair)),
                   .peer = peer};
@@ -149,8 +149,16 @@ void DataSender::send_repair(TimePoint now, PeerId peer, const DataRepair& repai
   if (entry.kind == PeerKind::kRemoteGateway) site_repair_time_ = now;
   const bool yields_to_sites = entry.kind == PeerKind::kViewer && now < site_repair_time_ + kRepairTimeout;
   const Duration max_backlog = yields_to_sites ? kMaxBackupBacklog : kMaxRepairBacklog;
-  if (bucket_.get_backlog(now) <= max_backlog)
-    schedule_copy(now, line.hop.schedule_repair(now, copy.packet->wire_size), copy, max_backlog);
+  if (bucket_.get_backlog(now) > max_backlog) return;
+  const TimePoint send_time = line.hop.schedule_repair(now, copy.packet->wire_size);
+  if (send_time == kNever) return;
+  // The messages age while the answer waits. A subscriber rejects an answer whose min_age omits that time.
+  if (repair.gap && repair.gap->reason == DataGapReason::kBeforeSubscription) {
+    DataRepair delayed_repair = repair;
+    delayed_repair.gap.value().min_age += send_time - now;
+    copy.packet = make_packet(now, packet, Topic::kDataRepair, encode_message(delayed_repair));
+  }
+  schedule_copy(now, send_time, copy, max_backlog);
 }
 
 TimePoint DataSender::advance(TimePoint now, TimePoint predecessor_time) {

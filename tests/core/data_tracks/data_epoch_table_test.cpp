@@ -96,6 +96,26 @@ TEST_F(DataEpochTableTest, ARestoredEpochSucceedsAnUnknownOneOnlyAfterTheLogDura
   EXPECT_TRUE(table.has_successor(now + 1s, track, 2));
 }
 
+// A known issue: expect message 6 or a placeholder once it is fixed. The gateway forwards a message before the write that states it ends.
+TEST_F(DataEpochTableTest, ExpectedFailureACrashDuringTheWriteAfterASilenceHidesItsMessage) {
+  const TimePoint now(100s);
+  const DataEpochRecord record = make_record(now - 10s);
+  const DataTrackDescriptor& descriptor = record.epoch.descriptor;
+  const GatewayConfig config = make_config(0);
+  GatewayContext context{.config = config, .site = make_site_id("site0"), .transport = viewer_->transport};
+  DataEpochTable table(context);
+  table.update_epochs(now - 10s, std::array{descriptor});
+  table.record_packet(now - 10s, {.track = descriptor.get_id(), .epoch = descriptor.epoch, .sequence = 5});
+  table.update_epochs(now, std::array{descriptor});
+  const std::vector<DataEpochRecord> written_records = table.list_records();
+  table.record_packet(now, {.track = descriptor.get_id(), .epoch = descriptor.epoch, .sequence = 6});
+
+  DataEpochTable restored_table(context);
+  restored_table.restore_records(now + 1s, written_records);
+  const DataRoute route = restored_table.update_epochs(now + (2 * kDataLogDuration), {}).ended_routes.at(0);
+  EXPECT_THAT(route.ended_epochs, ElementsAre(testing::Field(&EndedDataEpoch::last_sequence, 5)));
+}
+
 TEST_F(DataEpochTableTest, AStoredEpochOfAnyAgeIsListed) {
   const TimePoint now(100s);
   const std::array records = {make_record(now - 1000h)};

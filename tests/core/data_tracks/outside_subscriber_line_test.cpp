@@ -3,7 +3,7 @@
 
 #include "core/base/random.h"
 #include "core/gateway/gateway_network.h"
-#include "core/wire/data_messages.h"
+#include "core/wire/data_repair_messages.h"
 
 namespace viewcast::gateway_test {
 namespace {
@@ -63,6 +63,43 @@ Reception receive_track(Line line) {
   reception.message_count = subscriber.data_packets.size();
   reception.state = subscriber.find_message<DataCatalog>(Topic::kDataCatalog).value().routes.at(0).state;
   return reception;
+}
+
+// A known issue: expect every repair once it is fixed. A backlog that is fetched this slowly outgrows the logs.
+TEST(OutsideSubscriberLineTest, ExpectedFailureLiveCopiesLeaveRepairsLessThanHalfOfTheTracksRate) {
+  GatewayNetwork network;
+  GatewayConfig config = make_config(0);
+  const DataTrackDescriptor descriptor{"site0", "data", "", 1'600'000, 250};
+  config.uplink_capacity = descriptor.get_allocated_rate() * 21;  // The tracks' share holds 2.1 copies.
+  const GatewayNode& node = network.start_gateway(0, config);
+  std::vector<ScriptedPeer*> subscribers;
+  for (const uint32_t address : {0xCB007105U, 0xCB007106U})
+    subscribers.push_back(&network.connect_peer(node, {Role::kViewer, "site0"}, SocketAddress::from_ipv4(address, 0)));
+  ScriptedPeer& publisher = network.connect_peer(node, {Role::kTrack, "site0", 0, "data"});
+  network.run_for(5s);
+  publisher.send_state(Topic::kDataPublication, DataPublication{descriptor});
+  for (ScriptedPeer* subscriber : subscribers)
+    subscriber->send_state(Topic::kDataRequest, DataRequest{{descriptor.get_id()}});
+  network.run_for(3s);
+  const auto send_event = [](ScriptedPeer& peer, Topic topic, const auto& message) {
+    peer.transport.send_event(peer.get_time(), peer.gateway, topic, encode_message(message), /*is_redundant=*/false);
+  };
+  for (uint64_t number = 1; number <= kMessageCount; ++number) {
+    send_event(publisher, Topic::kDataPacket,
+               DataPacket{.track = descriptor.get_id(),
+                          .packet_number = number,
+                          .sequence = number,
+                          .capture_time = publisher.get_time(),
+                          .payload = ByteVector(800)});
+    send_event(*subscribers[0], Topic::kDataRepairRequest,
+               DataRepairRequest{.track = descriptor.get_id(), .messages = {{1}}});
+    network.run_for(4ms);
+  }
+  // Each repair states a larger clock_error, so none is a copy of another.
+  const size_t repair_count = std::ranges::count_if(
+      subscribers[0]->data_packets, [](const ByteVector& bytes) { return parse_data_packet(bytes).value().sequence == 1; });
+  EXPECT_GT(repair_count, 100);
+  EXPECT_LT(repair_count, kMessageCount / 2);
 }
 
 TEST(OutsideSubscriberLineTest, ALineThatCarriesTwoCopiesMakesNoMessageLate) {

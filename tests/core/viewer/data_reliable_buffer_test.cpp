@@ -76,6 +76,16 @@ TEST(DataReliableBufferTest, AnUnansweredStartYieldsAGapForEachMessageThatTheSub
   }
 }
 
+// A known issue: expect no gap once it is fixed. Only the publisher's site knows that message 499 preceded the start.
+TEST(DataReliableBufferTest, ExpectedFailureAnUnansweredStartYieldsAGapForEarlierMessages) {
+  const DataPacket packet = make_packet(500);
+  DataReliableBuffer buffer({.messages_per_second = 200}, packet.capture_time - (kMessageInterval / 2));
+  buffer.receive_packet(packet.capture_time, packet, {packet.capture_time, packet.capture_time, packet.capture_time});
+  const TimePoint now = packet.capture_time + kDataLogDuration;
+  buffer.poll_requests(now, 300ms);
+  EXPECT_TRUE(buffer.take_message(now).is_gap());
+}
+
 TEST(DataReliableBufferTest, AnEndedEpochWithAnUnansweredStartYieldsItsGapBeforeItsSuccessor) {
   DataReliableSubscription subscription(TimePoint(0s));
   const DataRoute route{.descriptor = {.messages_per_second = 10, .epoch = 2},

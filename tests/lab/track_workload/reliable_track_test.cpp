@@ -323,6 +323,36 @@ TEST_F(ReliableTrackTest, ANewSubscriberGetsNothingOfAnEpochThatLeavesTheCatalog
   EXPECT_GT(subscriber.deliveries.at(workload_->get_track_id(*publisher_)).front().latest_capture_time, 7s);
 }
 
+// The subscription is older than the catalog's min_age when it connects, so it asks for the start of 128 epochs.
+TEST_F(ReliableTrackTest, ASubscriberThatConnectsLateIsNotDelayedByExitedPublishers) {
+  scenario_ = scenario::make_mesh_scenario(2, 20);
+  for (scenario::Site& site : scenario_.sites) {
+    site.camera_count = 0;
+    site.gateway_count = 1;
+  }
+  add_event(9.95, 1.5, scenario::GatewayFault{.site_index = 1, .signal = scenario::Signal::kStop});
+  start_scenario(17);
+  workload_ = std::make_unique<TrackWorkload>(*simulation_);
+  for (int index = 0; index < 256; ++index) {
+    const Duration start_time = 2s + (200ms * (index % 32));
+    workload_->add_publisher({.name = "cues" + std::to_string(index / 32),
+                              .messages_per_second = 1,
+                              .start_time = start_time,
+                              .end_time = start_time + 150ms,
+                              .starts_with_message = true,
+                              .leaves_gateways = true});
+  }
+  publisher_ = &workload_->add_publisher({.name = "cues0", .start_time = 9s});
+  simulation_->run_until(10s);
+  subscriber_ = &workload_->add_reliable_subscriber(1);
+  finish_scenario();
+
+  EXPECT_LT(to_seconds(get_deliveries().front().time), 13);
+  EXPECT_LT(get_deliveries().front().earliest_capture_time, subscriber_->start_time + 20ms);
+  EXPECT_EQ(subscriber_->deliveries.size(), 1);
+  EXPECT_TRUE(subscriber_->gaps.empty());
+}
+
 // Each outage hides 8 more publishers than the catalog lists. The subscriber has the messages of those in between.
 TEST_F(ReliableTrackTest, EachOutageYieldsOneGapForThePublishersThatHaveLeftTheCatalog) {
   constexpr Duration kInterval = 200ms;
@@ -427,6 +457,44 @@ TEST_F(ReliableTrackTest, TheGapOfAPowerCutPrecedesTheNextPublisher) {
   ASSERT_THAT(list_gap_sizes(), testing::ElementsAre(1));
   const std::vector<PolledRange>& ranges = subscriber_->ranges.at(workload_->get_track_id(*publisher_));
   EXPECT_TRUE(ranges.at(ranges.size() - successor.capture_times.size() - 1).is_gap);
+}
+
+// A known issue: expect no gap once it is fixed. Nobody can tell this run from one with a further message.
+TEST_F(ReliableTrackTest, ExpectedFailureAPowerCutYieldsAGapAlthoughNoMessageIsLost) {
+  scenario_.sites[0].gateway_count = 1;
+  add_event(5.9, 1, scenario::GatewayFault{.site_index = 0});
+  start_workload(16, {.start_time = 3s, .end_time = 5800ms});
+  const PublisherRecord& successor = workload_->add_publisher({.start_time = 12s, .end_time = 13s});
+  finish_scenario();
+
+  ASSERT_EQ(get_deliveries().size(), publisher_->capture_times.size() + successor.capture_times.size());
+  EXPECT_THAT(list_gap_sizes(), testing::ElementsAre(1));
+}
+
+// A known issue: expect the gap before the successor's first message once it is fixed.
+TEST_F(ReliableTrackTest, ExpectedFailureAnEarlySuccessorOvertakesTheGapOfAPowerCut) {
+  for (const int index : {0, 1}) add_event(5.8, 1, scenario::GatewayFault{.site_index = 0, .gateway_index = index});
+  start_workload(16, {.start_time = 3s, .end_time = 5800ms});
+  workload_->add_publisher({.start_time = 7s, .format = "successor"});
+  finish_scenario();
+
+  const std::vector<PolledRange>& ranges = subscriber_->ranges.at(workload_->get_track_id(*publisher_));
+  ASSERT_THAT(list_gap_sizes(), testing::ElementsAre(1));
+  EXPECT_LT(std::ranges::find(ranges, "successor", &PolledRange::format),
+            std::ranges::find_if(ranges, &PolledRange::is_gap));
+}
+
+// A known issue: expect a gap once it is fixed. No gateway has learned of the publisher.
+TEST_F(ReliableTrackTest, ExpectedFailureAPublisherThatCrashesWithoutAGatewayYieldsNoGap) {
+  scenario_.sites[0].gateway_count = 1;
+  add_event(2, 3, scenario::GatewayFault{.site_index = 0});
+  start_workload(12, {.start_time = 3s, .end_time = 4s});
+  const PublisherRecord& successor = workload_->add_publisher({.start_time = 8s, .end_time = 9s});
+  finish_scenario();
+
+  ASSERT_FALSE(publisher_->capture_times.empty());
+  EXPECT_EQ(get_deliveries().size(), successor.capture_times.size());
+  EXPECT_TRUE(subscriber_->gaps.empty());
 }
 
 TEST_F(ReliableTrackTest, APowerCutYieldsNoGapAfterTheTrackHasFallenSilent) {
