@@ -93,9 +93,9 @@ static inline viewcast_result viewcast_track_client_create(const viewcast_track_
 /* May wait 3 s for a gateway, and cannot report a loss. A publisher calls viewcast_track_client_flush first. */
 VIEWCAST_API void viewcast_track_client_destroy(viewcast_track_client* client);
 /* Waits up to 3 s until a gateway has the messages that were published so far. Fails if no gateway then knows of the
- * last ones, so that an exit would lose them without a gap: with VIEWCAST_ERROR_SYSTEM if none answers, and otherwise as
- * viewcast_track_client_publish_message, unless that has returned the gateway's refusal since the last message. A later
- * call may succeed. For a subscriber it returns VIEWCAST_OK. */
+ * last ones, so that an exit would lose them without a gap: with VIEWCAST_ERROR_SYSTEM if none answers, and otherwise
+ * as viewcast_track_client_publish_message, unless that has returned the gateway's refusal since the last message. A
+ * later call may succeed. For a subscriber it returns VIEWCAST_OK. */
 VIEWCAST_API viewcast_result viewcast_track_client_flush(viewcast_track_client* client);
 
 VIEWCAST_API int64_t viewcast_track_client_get_time_us(viewcast_track_client* client);

@@ -126,7 +126,9 @@ class TrackTest(SiteTestCase):
         self.assertRaisesRegex(ValueError, "is closed", publisher.get_time_us)
 
     def test_a_script_that_never_closes_its_publisher_delivers_its_message_or_reports_the_loss(self):
-        script = "import sys, viewcast.tracks as t; c = t.TrackClient(sys.argv[2:], sys.argv[1]); c.publish_message(b'go')"
+        script = (
+            "import sys, viewcast.tracks as t; c = t.TrackClient(sys.argv[2:], sys.argv[1]); c.publish_message(b'go')"
+        )
         command = [sys.executable, "-c", script, self.site.get_credential("track-music")]
         self.subscriber.set_reliable_subscriptions(["studio/music"])
         wait_until(lambda: self.subscriber.list_tracks() is not None, str)

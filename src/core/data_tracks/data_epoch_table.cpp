@@ -198,7 +198,8 @@ void DataEpochTable::add_placeholder_epochs(TimePoint now) {
     const auto& [track, id] = key;
     std::erase_if(epoch.running_siblings, [this](PeerId sibling) { return !context_.peers.contains(sibling); });
     if (!epoch.is_end_unknown || !epoch.descriptor) continue;
-    epoch.sibling_silence = std::ranges::any_of(epoch.running_siblings, is_alive) ? 0us : epoch.sibling_silence + interval;
+    epoch.sibling_silence =
+        std::ranges::any_of(epoch.running_siblings, is_alive) ? 0us : epoch.sibling_silence + interval;
     if ((context_.config.site_gateways.size() > 1 && epoch.sibling_silence < kReplicaTimeout) ||
         !(has_successor(now, track, id) || is_log_expired(now, track, id)))
       continue;

@@ -95,7 +95,7 @@ class DataEpochTable {
     bool is_running = false;
     bool is_listed = true;
     bool is_closed = false;
-    uint64_t merged_sequence = 0;  // The last of its messages that its track's MergedEpoch covers.
+    uint64_t merged_sequence = 0;       // The last of its messages that its track's MergedEpoch covers.
     std::set<PeerId> running_siblings;  // Whose newest entry has no end_time, so they will state the end.
     Duration sibling_silence{};  // While is_end_unknown: how long this process has run without such a sibling alive.
   };

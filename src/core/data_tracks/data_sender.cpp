@@ -138,9 +138,9 @@ void DataSender::send_late_sample(TimePoint now, const DataPacket& packet) {
 void DataSender::send_repair(TimePoint now, PeerId peer, const DataRepair& repair) {
   const DataPacket packet = repair.packet.value_or(DataPacket{.track = repair.get_track(), .capture_time = now});
   Copy copy{.packet = repair.packet && repair.return_path.empty()
-                                ? make_packet(now, packet, Topic::kDataPacket, encode_message(packet))
-                                : make_packet(now, packet, Topic::kDataRepair, encode_message(repair)),
-                  .peer = peer};
+                          ? make_packet(now, packet, Topic::kDataPacket, encode_message(packet))
+                          : make_packet(now, packet, Topic::kDataRepair, encode_message(repair)),
+            .peer = peer};
   const Peer& entry = context_.peers.at(peer);
   if (entry.is_in_process || (entry.kind == PeerKind::kViewer && !context_.access->is_outside(peer)))
     return send_copy(now, copy);

@@ -96,8 +96,8 @@ class TrackPublisher {
   Duration retention_time_;  // Of packets_ and sent_packets_: the deadline, once a gateway has stated it.
   uint64_t last_sequence_ = 0;
   uint64_t announced_sequence_ = 0;
-  // The sequence number that each sent packet states, by packet number, until a receipt reaches it. A receipt may arrive
-  // after the packet's deadline.
+  // The sequence number that each sent packet states, by packet number, until a receipt reaches it. A receipt may
+  // arrive after the packet's deadline.
   std::map<uint64_t, uint64_t> pending_announcements_;
   // From the capture of the last message to its publication. Idle reports allow the next one a deadline more.
   Duration publish_delay_{};

@@ -96,7 +96,8 @@ TEST_F(DataEpochTableTest, ARestoredEpochSucceedsAnUnknownOneOnlyAfterTheLogDura
   EXPECT_TRUE(table.has_successor(now + 1s, track, 2));
 }
 
-// A known issue: expect message 6 or a placeholder once it is fixed. The gateway forwards a message before the write that states it ends.
+// A known issue: expect message 6 or a placeholder once it is fixed. The gateway forwards a message before the write
+// that states it ends.
 TEST_F(DataEpochTableTest, ExpectedFailureACrashDuringTheWriteAfterASilenceHidesItsMessage) {
   const TimePoint now(100s);
   const DataEpochRecord record = make_record(now - 10s);

@@ -96,8 +96,9 @@ TEST(OutsideSubscriberLineTest, ExpectedFailureLiveCopiesLeaveRepairsLessThanHal
     network.run_for(4ms);
   }
   // Each repair states a larger clock_error, so none is a copy of another.
-  const size_t repair_count = std::ranges::count_if(
-      subscribers[0]->data_packets, [](const ByteVector& bytes) { return parse_data_packet(bytes).value().sequence == 1; });
+  const size_t repair_count = std::ranges::count_if(subscribers[0]->data_packets, [](const ByteVector& bytes) {
+    return parse_data_packet(bytes).value().sequence == 1;
+  });
   EXPECT_GT(repair_count, 100);
   EXPECT_LT(repair_count, kMessageCount / 2);
 }

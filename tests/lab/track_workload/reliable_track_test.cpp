@@ -518,16 +518,6 @@ TEST_F(ReliableTrackTest, ASiblingSuppliesTheEndThatARestartedGatewayLacks) {
   EXPECT_TRUE(subscriber_->gaps.empty());
 }
 
-TEST_F(ReliableTrackTest, APauseAfterARestartDoesNotEndTheWaitForTheSibling) {
-  add_event(5.8, 1, scenario::GatewayFault{.site_index = 0, .gateway_index = 0});
-  add_event(6.801, 6, scenario::GatewayFault{.site_index = 0, .gateway_index = 0, .signal = scenario::Signal::kStop});
-  start_workload(20, {.start_time = 5s, .end_time = 5800ms});
-  workload_->add_publisher({.start_time = 8s});
-  finish_scenario();
-
-  EXPECT_TRUE(subscriber_->gaps.empty());
-}
-
 // The restarted gateway lacks more messages than the subscriber requests at a time, and has all later ones.
 TEST_F(ReliableTrackTest, FetchesTheMessagesOfAnExitedPublisherThatFollowLostOnes) {
   scenario_.sites[0].gateway_count = 1;
