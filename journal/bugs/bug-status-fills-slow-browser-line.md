@@ -16,5 +16,5 @@ runs on a busy machine. That leaves two open bugs, each with an expected failure
 - When a line first overflows by a little, missing layers read `no_frames` for up to 0.8 s, until the budget falls.
   Test: `SlowLink.ExpectedFailureTheFirstMissingLayersHaveNoCause`.
 - With 5 Mbps and segmentation offload, `htb` passes 64 kB at once and then nothing for 0.5 s. The link model takes each pause for a stall of the page, and
-  keeps its rate, so the browser is blank for 3 to over 8 s. The case failed 5 of 12 runs before these fixes, and 13 of 24 after them. Taking a rate sample from each pause
+  keeps its rate, so the browser is blank for 3 to over 8 s. The case failed 5 of 12 runs before these fixes, and 14 of 24 after them. Taking a rate sample from each pause
   that a message had already waited through failed 11 of 18, and was undone. Test: `offloaded_shaper_blanks_browser`.
