@@ -2,8 +2,9 @@
 
 // Line breaks with their quotation marks or quoted-printable's "=", invisible characters, and Markdown's escapes.
 const INSERTED_TEXT = /=?[\r\n][\s>]*|[\s\p{Cf}\\]/gu;
-// A ticket ends with an ES256 signature of 86 characters, and a guest's token has one full stop.
-const TOKEN_PATTERN = /eyJ[\w-]+\.[\w-]+\.[\w-]{86}|guest\.[\w-]+|[\w.-]+/;
+// A ticket ends with an ES256 signature of 86 characters, and a guest's token has one full stop. The manual's site
+// tokens are hexadecimal; any other may end with a full stop of its own.
+const TOKEN_PATTERN = /eyJ[\w-]+\.[\w-]+\.[\w-]{86}|guest\.[\w-]+|^[\da-f]{32,}(?=\.+(?![\w.-]))|[\w.-]+/;
 
 /**
  * `fragment` is the part of the address after "#". The result has only characters that a header and a WebSocket's

@@ -267,6 +267,7 @@ void describe("the dashboard of 32 sites", () => {
   void test("neither a redirect nor another server's status 200 confirms an `off`", async () => {
     const answers = [
       [{ status: 303, headers: { Location: "/dashboard" } }, /a proxy redirected the request/],
+      [{ status: 502, contentType: "text/html", body: "<html>" }, /does not answer, and the command may still act/],
       [{ body: "the site is off the air\n" }, /is not that of a gateway/],
       [ON_AIR_RESPONSE, /the gateway reports "the site is on the air"/],
     ] as const;

@@ -1,7 +1,11 @@
 // A director's page reaches a wall display and a loudspeaker at two other sites, also after her gateway has crashed.
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
+import { ENCODER_CONFIG } from "../pages/viewer/microphone.js";
 import { readMiddleRow } from "./canvas_pixels.js";
 import { DelayedSpace, FAKE_MICROPHONE_ARGUMENTS, SITE_TOKEN } from "./delayed_space.js";
 import { IS_FIREFOX, launchBrowser, openPage, waitUntil } from "./harness.js";
@@ -125,7 +129,7 @@ void test(
     await waitForVoice();
     await wall.locator("#tracks label", { hasText: /page-voice.*playing/ }).waitFor({ state: "attached" });
     assert.equal(await director.evaluate(() => observed.microphone?.getSettings().echoCancellation), true);
-    await ownVoice.filter({ hasText: "not sending" }).waitFor({ state: "attached" });
+    await ownVoice.filter({ hasText: "your voice" }).waitFor({ state: "attached" });
     assert.equal(
       await director.evaluate(() => observed.subscriptions?.includes("home/page-voice")),
       false,
@@ -164,3 +168,31 @@ void test(
     assert.deepEqual(errors, []);
   },
 );
+
+// Runs in the page. Returns the encoded size of one second of a pure tone.
+async function encodeTone(config: AudioEncoderConfig): Promise<number> {
+  let size = 0;
+  const encoder = new AudioEncoder({ output: (chunk) => (size += chunk.byteLength), error: console.error });
+  encoder.configure(config);
+  const data = Float32Array.from({ length: 48_000 }, (_, index) => Math.sin((2 * Math.PI * index) / 48) / 2);
+  const format = { format: "f32", sampleRate: 48_000, numberOfChannels: 1 } as const;
+  encoder.encode(new AudioData({ ...format, numberOfFrames: data.length, timestamp: 0, data }));
+  await encoder.flush();
+  return size;
+}
+
+void test("a pure tone stays within the rate of the voice track", async (context) => {
+  const browser = await launchBrowser();
+  context.after(() => browser.close());
+  const page = await openPage(browser);
+  // AudioEncoder needs a secure context, which a page of the loopback address is.
+  const server = createServer((_, response) => response.setHeader("Content-Type", "text/html").end()).listen(
+    0,
+    "127.0.0.1",
+  );
+  context.after(() => server.close());
+  await once(server, "listening");
+  await page.goto(`http://127.0.0.1:${(server.address() as AddressInfo).port}/`);
+  const bitCount = 8 * (await page.evaluate(encodeTone, ENCODER_CONFIG));
+  assert.ok(bitCount > 16_000 && bitCount < 40_000, `${bitCount} bits`);
+});

@@ -1,16 +1,18 @@
 // The pages' conclusions that need no browser.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import type { TrackMessage } from "viewcast";
 import { parseLinkToken } from "../pages/link_token.js";
 import { TakeVerdict } from "../pages/take/take_verdict.js";
 import { CommandFeedback } from "../pages/viewer/command_feedback.js";
+import { DirectorView } from "../pages/viewer/director_view.js";
 
 const TICKET = `eyJhbGciOiJFUzI1NiJ9.eyJqdGkiOiJhIn0.${"s_-".repeat(28)}sA`;
 const GUEST_TOKEN = "guest.abc_-DEFabc_-DEF";
 const SITE_TOKEN = "0123456789abcdef.0123456789abcdef";
 
 void test("a token survives what mail and chat programs add to its link", () => {
-  for (const token of [TICKET, GUEST_TOKEN, SITE_TOKEN]) {
+  for (const token of [TICKET, GUEST_TOKEN, SITE_TOKEN, "0123456789abcdef".repeat(4)]) {
     const suffixes = [
       "",
       " ",
@@ -39,6 +41,21 @@ void test("a token that is cut short keeps only characters that its server can r
   assert.equal(parseLinkToken(`token=${TICKET.slice(0, 50)}%E2%80%A6`), TICKET.slice(0, 50));
   assert.equal(parseLinkToken("token=%E2%80%A6"), "");
   assert.equal(parseLinkToken("other=1"), undefined);
+});
+
+void test("walls follow the director who has led longest, whichever message arrives first", () => {
+  const pose = { eye: [0, 1, 2], target: [0, 0, 0] };
+  for (const firstFields of [{ pointer: [0, 0, 0] }, { ...pose, lead_ms: 0 }]) {
+    const view = new DirectorView();
+    const receiveFields = (site: string, fields: object) => {
+      const payload = new TextEncoder().encode(JSON.stringify(fields));
+      view.receiveMessage({ track: `${site}/page-view`, payload, captureTimeMs: 9000 } as TrackMessage);
+    };
+    receiveFields("b", firstFields);
+    receiveFields("a", { ...pose, lead_ms: 5000 });
+    receiveFields("b", { ...pose, lead_ms: 80 });
+    assert.equal(view.getLeaderSiteName(), "a");
+  }
 });
 
 const PAUSED = { revision: 1, state: "paused", error: "", error_count: 0 } as const;

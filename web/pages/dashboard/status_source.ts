@@ -1,5 +1,6 @@
 // Reads documents from the gateway that served the page, or from its siblings while it does not answer. An `air off`
 // takes the same way.
+import { isProxyFailure } from "../proxy_response.js";
 import { makeAuthorizationHeaders } from "../token.js";
 
 const REQUEST_TIMEOUT_MS = 3000;
@@ -120,11 +121,12 @@ export class StatusSource {
       cache: "no-store",
       redirect: "manual",
       signal: AbortSignal.timeout(timeoutMs),
-    }).catch(() => {
+    }).catch(() => undefined);
+    if (!response || isProxyFailure(response)) {
       const warning = path.startsWith("api/air/off") ? ", and the command may still act later" : "";
       const advice = this.#workingUrl === location.origin ? "" : `. Use ${this.#workingUrl}/dashboard`;
       throw new NoAnswerError(`${location.origin} does not answer${warning}${advice}`);
-    });
+    }
     return checkAirResponse(location.origin, response);
   }
 

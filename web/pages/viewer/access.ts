@@ -1,11 +1,10 @@
 // Finds out why the page is not connected. A failed WebSocket does not give the status of its handshake, so this makes
 // the same request without the upgrade.
+import { isProxyFailure } from "../proxy_response.js";
 import { loadToken, makeAuthorizationHeaders, readTokenExpiry } from "../token.js";
 
 export const ACCESS_CHECK_INTERVAL_MS = 2000;
 const EXPIRY_WARNING_MS = 10 * 60_000;
-// What a proxy answers when its gateway is down.
-const BAD_GATEWAY_STATUSES = [502, 504];
 // These refuse a valid token for the time being.
 const TEMPORARY_STATUSES = [429, 503];
 const UTC_TIME_PATTERN = /\d{4}-\d\d-\d\dT[\d:]{8}Z/g;
@@ -51,7 +50,7 @@ export async function checkAccess(): Promise<Access> {
       return { state: "rejected", text: "No access: a proxy asks you to sign in. Reload the page." };
     if ([401, 403, ...TEMPORARY_STATUSES].includes(response.status))
       return { state: "rejected", text: await describeRejection(response) };
-    return { state: BAD_GATEWAY_STATUSES.includes(response.status) ? "unreachable" : "accepted" };
+    return { state: isProxyFailure(response) ? "unreachable" : "accepted" };
   } catch {
     return { state: "unreachable" };
   }

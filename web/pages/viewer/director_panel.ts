@@ -29,6 +29,7 @@ export class DirectorPanel {
   #siteName = "";
   /** Of the last packet of this page's microphone. */
   #voiceTimeMs = -Infinity;
+  #leadStartTimeMs: number | undefined;
 
   constructor(
     private readonly picture: Picture,
@@ -53,14 +54,14 @@ export class DirectorPanel {
     }, STATE_INTERVAL_MS);
   }
 
-  /** Call it regularly. Returns the tracks that this page may play, which exclude its own voice. */
-  updateTracks(tracks: TrackInfo[], siteName: string): TrackInfo[] {
+  /** Call it regularly. Returns the track that carries this page's own voice, which it must not play. */
+  updateTracks(tracks: TrackInfo[], siteName: string): string | undefined {
     this.#siteName = siteName;
     setText(this.#statusText, this.#describeStatus());
     const ownTrack = `${siteName}/${VOICE_TRACK_NAME}`.toLowerCase();
     // One page of a site talks at a time, so the track is this page's own only until its last packet has returned.
     const isOwn = isPressed(this.#talkButton) || performance.now() < this.#voiceTimeMs + MAX_ECHO_DELAY_MS;
-    return tracks.filter(({ track }) => !isOwn || track.toLowerCase() !== ownTrack);
+    return tracks.find(({ track }) => isOwn && track.toLowerCase() === ownTrack)?.track;
   }
 
   #describeStatus(): string {
@@ -147,7 +148,9 @@ export class DirectorPanel {
 
   #sendState(): void {
     const pose = isPressed(this.#leadButton) ? this.navigation.getPose() : undefined;
-    const payload = encodeDirectorState({ pose, pointer: this.view.ownState.pointer });
+    this.#leadStartTimeMs = pose && (this.#leadStartTimeMs ?? performance.now());
+    const leadDurationMs = performance.now() - (this.#leadStartTimeMs ?? 0);
+    const payload = encodeDirectorState({ pose, pointer: this.view.ownState.pointer, leadDurationMs });
     this.#sendMessage(VIEW_TRACK_NAME, payload, performance.now());
   }
 }

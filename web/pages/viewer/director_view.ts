@@ -12,6 +12,8 @@ export const VIEW_TRACK_NAME = "page-view";
 export interface DirectorState {
   pose?: Pose;
   pointer?: THREE.Vector3;
+  /** Since she began to send `pose`. */
+  leadDurationMs?: number;
 }
 
 // Outlasts a takeover, and the interval to which a browser slows the timers of a hidden page.
@@ -20,9 +22,14 @@ const MAX_COORDINATE = 10_000;
 const POINTER_COLOR = 0xff30d0;
 const POINTER_HEIGHT = 2.4;
 
-export function encodeDirectorState({ pose, pointer }: DirectorState): Uint8Array {
+export function encodeDirectorState({ pose, pointer, leadDurationMs }: DirectorState): Uint8Array {
   const roundPoint = (point?: THREE.Vector3) => point?.toArray().map((value) => Number(value.toFixed(3)));
-  const fields = { eye: roundPoint(pose?.position), target: roundPoint(pose?.target), pointer: roundPoint(pointer) };
+  const fields = {
+    eye: roundPoint(pose?.position),
+    target: roundPoint(pose?.target),
+    pointer: roundPoint(pointer),
+    lead_ms: pose && Math.round(leadDurationMs ?? 0),
+  };
   return new TextEncoder().encode(JSON.stringify(fields));
 }
 
@@ -37,7 +44,8 @@ function parseDirectorState(payload: Uint8Array): DirectorState {
   try {
     const fields = JSON.parse(new TextDecoder().decode(payload)) as Record<string, unknown>;
     const [position, target] = [parsePoint(fields.eye), parsePoint(fields.target)];
-    return { pose: position && target && { position, target }, pointer: parsePoint(fields.pointer) };
+    const leadDurationMs = typeof fields.lead_ms === "number" ? fields.lead_ms : 0;
+    return { pose: position && target && { position, target }, pointer: parsePoint(fields.pointer), leadDurationMs };
   } catch {
     return {};
   }
@@ -45,8 +53,8 @@ function parseDirectorState(payload: Uint8Array): DirectorState {
 
 /** A ring on the floor with a beam above it, drawn over the dancers. */
 export class DirectorView extends THREE.Group {
-  /** By track, in the order in which the directors started. The first one counts. */
-  readonly #states = new Map<string, DirectorState & { timeMs: number }>();
+  /** By track, in the order of arrival. The first pointer counts, and the pose with the earliest leadStartTimeMs. */
+  readonly #states = new Map<string, DirectorState & { timeMs: number; leadStartTimeMs: number }>();
   /** This page's own state, which takes precedence. */
   ownState: DirectorState = {};
   /** To which the page must subscribe. */
@@ -71,14 +79,16 @@ export class DirectorView extends THREE.Group {
     this.trackNames = tracks.map(({ track }) => track).filter((track) => track.endsWith(`/${VIEW_TRACK_NAME}`));
   }
 
-  receiveMessage({ track, payload }: TrackMessage): void {
+  receiveMessage({ track, payload, captureTimeMs }: TrackMessage): void {
     if (!track.endsWith(`/${VIEW_TRACK_NAME}`)) return;
-    this.#states.set(track, { ...parseDirectorState(payload), timeMs: performance.now() });
+    const [state, previous] = [parseDirectorState(payload), this.#states.get(track)];
+    const leadStartTimeMs = previous?.pose ? previous.leadStartTimeMs : captureTimeMs - (state.leadDurationMs ?? 0);
+    this.#states.set(track, { ...state, timeMs: performance.now(), leadStartTimeMs });
   }
 
   /** The site whose pose the wall displays follow. */
   getLeaderSiteName(): string | undefined {
-    const track = [...this.#states].find(([, { pose }]) => pose)?.[0];
+    const track = this.#findLeader()?.[0];
     return track && getSiteName(track);
   }
 
@@ -91,6 +101,11 @@ export class DirectorView extends THREE.Group {
     const pointer = [this.ownState, ...states].find((state) => state.pointer)?.pointer;
     this.visible = pointer !== undefined;
     if (pointer) this.position.copy(pointer);
-    return states.find((state) => state.pose)?.pose;
+    return this.#findLeader()?.[1].pose;
+  }
+
+  #findLeader(): [string, DirectorState] | undefined {
+    const leaders = [...this.#states].filter(([, { pose }]) => pose);
+    return leaders.sort(([, first], [, second]) => first.leadStartTimeMs - second.leadStartTimeMs)[0];
   }
 }

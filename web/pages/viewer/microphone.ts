@@ -3,8 +3,14 @@ import { InputClock } from "./input_clock.js";
 import { SAMPLES_PER_SECOND } from "./playout_schedule.js";
 import type { VoiceBlock } from "./voice_worker.js";
 
-// The track's limit leaves room for the encoder's variable rate.
-const BITS_PER_SECOND = 32_000;
+export const ENCODER_CONFIG: AudioEncoderConfig = {
+  codec: "opus",
+  sampleRate: SAMPLES_PER_SECOND,
+  numberOfChannels: 1,
+  bitrate: 32_000,
+  // Firefox's variable rate has no limit, and a pure tone exceeds that of the track.
+  bitrateMode: "constant",
+};
 
 export interface MicrophoneListener {
   /** `captureTimeMs` is that of the first sample, on the clock of `performance.now()`. */
@@ -77,7 +83,7 @@ export async function startMicrophone(listener: MicrophoneListener): Promise<() 
     data.close();
   };
   try {
-    encoder.configure({ codec: "opus", sampleRate: SAMPLES_PER_SECOND, numberOfChannels: 1, bitrate: BITS_PER_SECOND });
+    encoder.configure(ENCODER_CONFIG);
     node.port.onmessage = ({ data }: MessageEvent<VoiceBlock>) => encodeBlock(data);
     source.connect(node);
     void context.resume();

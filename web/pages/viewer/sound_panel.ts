@@ -68,7 +68,7 @@ export class SoundPanel {
     return this.#context !== undefined && !this.#isRunning() && this.#rows.size > 0;
   }
 
-  updateTracks(allTracks: TrackInfo[], status: ViewerStatus, sites: SiteLayout[]): void {
+  updateTracks(allTracks: TrackInfo[], status: ViewerStatus, sites: SiteLayout[], ownVoiceTrack?: string): void {
     // Guests and the spectators of an edge, whose site is no studio, are assumed to listen away from the microphones.
     const isAudience =
       isGuestToken(loadToken()) || (sites.length > 0 && !sites.some(({ name }) => name === status.siteName));
@@ -76,12 +76,14 @@ export class SoundPanel {
     const tracks = new Map(
       allTracks.filter(({ format }) => ["opus", "music"].includes(format)).map((info) => [info.track, info]),
     );
+    if (ownVoiceTrack) tracks.delete(ownVoiceTrack);
     for (const { track, format } of tracks.values()) {
       if (!this.#rows.has(track))
         this.#addRow(track, format === "opus" && isOwn(track) && !track.endsWith("/page-voice"));
     }
     for (const [track, row] of this.#rows) {
-      setText(row.state, describeTrack(row, tracks.get(track), this.#isRunning()));
+      const isOwnVoice = track === ownVoiceTrack;
+      setText(row.state, isOwnVoice ? "your voice" : describeTrack(row, tracks.get(track), this.#isRunning()));
       row.meter.value = Math.max(row.player?.getPeakLevel(METER_WINDOW_MS) ?? SILENCE_DBFS, SILENCE_DBFS);
     }
     getElement("sound").hidden = this.#rows.size === 0;

@@ -249,8 +249,8 @@ class ViewerPage {
       if (!isWallDisplay) publisher.updateStatus(report.status);
       this.#directorView.updateTracks(report.tracks);
       this.#record.updateTracks(report.tracks);
-      const tracks = this.#directorPanel?.updateTracks(report.tracks, report.status.siteName) ?? report.tracks;
-      this.#sound.updateTracks(tracks, report.status, report.sites);
+      const ownVoiceTrack = this.#directorPanel?.updateTracks(report.tracks, report.status.siteName);
+      this.#sound.updateTracks(report.tracks, report.status, report.sites, ownVoiceTrack);
     } else if ("trackMessage" in report) {
       this.#sound.playMessage(report.trackMessage);
       this.#directorView.receiveMessage(report.trackMessage);
