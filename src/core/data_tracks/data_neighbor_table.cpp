@@ -110,6 +110,24 @@ std::map<SiteId, std::string> DataNeighborTable::list_unreachable_sites(const Da
   return names;
 }
 
+std::vector<AbsentSite> DataNeighborTable::list_absent_sites(
+    const std::map<SiteId, std::string>& unreachable_sites) const {
+  const GatewayConfig& config = context_.config;
+  const auto is_relay = [&](SiteId site) {
+    return std::ranges::count(config.relay_site_names, site, make_site_id) > 0;
+  };
+  std::vector<AbsentSite> sites;
+  for (const auto& [site, entry] : directory_.get_entries()) {
+    const bool is_listed = config.site_names.empty() || std::ranges::count(config.site_names, site, make_site_id) > 0;
+    if (entry.record.has_left && !entry.is_removed && is_listed && site != context_.site)
+      sites.push_back({.site_name = entry.record.layout.site_name, .has_stopped = true, .is_relay = is_relay(site)});
+  }
+  for (const auto& [site, name] : unreachable_sites) {
+    if (is_relay(site)) sites.push_back({.site_name = name, .is_relay = true});
+  }
+  return sites;
+}
+
 void DataNeighborTable::send_state(TimePoint now, std::span<const PeerId> peers, Topic topic, ByteSpan value,
                                    bool is_empty) {
   for (const PeerId peer : peers) {

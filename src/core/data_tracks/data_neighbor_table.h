@@ -31,6 +31,8 @@ class DataNeighborTable {
   // Of the configured peers and the sites of the directory that have not left, those without a link, a route or a
   // track in `router`. The Forest must exist.
   [[nodiscard]] std::map<SiteId, std::string> list_unreachable_sites(const DataRouter& router) const;
+  // The relays among unreachable_sites, and the sites that have stopped gracefully and still belong to the space.
+  [[nodiscard]] std::vector<AbsentSite> list_absent_sites(const std::map<SiteId, std::string>& unreachable_sites) const;
 
  private:
   // What a gateway of another site has sent, and was sent.

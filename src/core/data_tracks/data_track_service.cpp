@@ -281,6 +281,7 @@ void DataTrackService::update_tracks(TimePoint now) {
 void DataTrackService::send_catalogs(TimePoint now, const DataNeighborTable::SiteSessions& sessions) {
   const DataCatalog whole_catalog = make_catalog(context_.site);
   const std::map<SiteId, std::string> unreachable_sites = data_neighbors_.list_unreachable_sites(router_);
+  const std::vector<AbsentSite> absent_sites = data_neighbors_.list_absent_sites(unreachable_sites);
   const auto is_silent = [&](PeerId peer) { return context_.failure_detector.is_silent(now, peer, kMinSiteSilence); };
   for (const auto& [peer, tracks] : get_subscribers()) {
     DataCatalog catalog = whole_catalog;
@@ -291,6 +292,11 @@ void DataTrackService::send_catalogs(TimePoint now, const DataNeighborTable::Sit
       catalog.unreachable_site_names.push_back(name);
       if (sessions.contains(site) && std::ranges::all_of(sessions.at(site), is_silent))
         catalog.silent_site_names.push_back(name);
+    }
+    for (const AbsentSite& site : absent_sites) {
+      if (context_.access->is_permitted(peer, make_site_id(site.site_name)) &&
+          catalog.absent_sites.size() < kMaxUnreachableSiteCount)
+        catalog.absent_sites.push_back(site);
     }
     catalog.erase_tracks_if([&](const DataTrackId& track) { return !context_.access->is_permitted(peer, track); });
     for (DataRoute& route : catalog.routes) {

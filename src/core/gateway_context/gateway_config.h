@@ -49,7 +49,8 @@ struct GatewayConfig {
   float frames_per_second = 15;
   SyncScope sync_scope = SyncScope::kSpace;  // Of the viewers that set none.
   Policy policy = Policy::kViewcast;
-  std::vector<std::string> site_names;  // Of the whole space; empty if they are not stated.
+  std::vector<std::string> site_names;        // Of the whole space; empty if they are not stated.
+  std::vector<std::string> relay_site_names;  // The sites without a camera or track, which only relay or watch.
 
   std::vector<PeerSiteConfig> peers;
 

@@ -27,6 +27,7 @@ ByteVector filter_catalog(const ViewerSession& session, ByteSpan value) {
   catalog.erase_tracks_if([&](const DataTrackId& track) { return !session.is_permitted(track); });
   std::erase_if(catalog.unreachable_site_names, is_excluded);
   std::erase_if(catalog.silent_site_names, is_excluded);
+  std::erase_if(catalog.absent_sites, [&](const AbsentSite& site) { return is_excluded(site.site_name); });
   return encode_message(catalog);
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/base/error.h"
 #include "core/wire/codec.h"
 
 namespace viewcast {
@@ -139,6 +140,15 @@ void DataReceipt::record_number(uint64_t number) {
   if (gaps.size() > kMaxGapCount) gaps.erase(gaps.begin());
 }
 
+ByteVector encode_message(const DataCatalog& catalog) {
+  ByteVector bytes = encode_message<DataCatalog>(catalog);
+  if (catalog.absent_sites.empty()) {
+    VIEWCAST_ASSERT(bytes.back() == 0);  // The number of elements.
+    bytes.pop_back();
+  }
+  return bytes;
+}
+
 std::optional<DataCatalog> parse_data_catalog(ByteSpan bytes) {
   std::optional<DataCatalog> catalog = decode_message<DataCatalog>(bytes);
   if (!catalog || std::max(catalog->routes.size(), catalog->ended_routes.size()) > kMaxDataTrackCount ||
@@ -149,6 +159,9 @@ std::optional<DataCatalog> parse_data_catalog(ByteSpan bytes) {
   for (const std::vector<std::string>* names : {&catalog->unreachable_site_names, &catalog->silent_site_names}) {
     if (names->size() > kMaxUnreachableSiteCount || std::ranges::any_of(*names, is_invalid)) return std::nullopt;
   }
+  if (catalog->absent_sites.size() > kMaxUnreachableSiteCount ||
+      !std::ranges::all_of(catalog->absent_sites, is_valid_name, &AbsentSite::site_name))
+    return std::nullopt;
   for (DataRoute& route : catalog->routes) {
     if (route.state > DataTrackState::kOffAir) route.state = DataTrackState::kUnreachable;
   }

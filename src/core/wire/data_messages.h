@@ -251,6 +251,15 @@ struct DataRoute {
 
 inline constexpr Duration kMinSiteSilence = 2s;
 
+// What a gateway knows of a site that is unreachable or has stopped.
+struct AbsentSite {
+  std::string site_name;
+  bool has_stopped = false;  // Its last gateway stopped gracefully, so it is not among the unreachable sites.
+  bool is_relay = false;     // It is in GatewayConfig::relay_site_names.
+
+  static auto tie_fields(auto& self) { return std::tie(self.site_name, self.has_stopped, self.is_relay); }
+};
+
 struct DataCatalog {
   static constexpr bool kIsCompact = true;
 
@@ -263,6 +272,8 @@ struct DataCatalog {
   // Those of unreachable_site_names whose sessions have all been silent for kMinSiteSilence. A site may be listed as
   // unreachable long after its outage began, or during a failover, so the listing alone does not show that.
   std::vector<std::string> silent_site_names;
+  // To a viewer: the sites for which a flag of AbsentSite is set, at most kMaxUnreachableSiteCount.
+  std::vector<AbsentSite> absent_sites;
 
   // Removes from both lists the routes for whose DataTrackId `predicate` holds.
   void erase_tracks_if(const auto& predicate) {
@@ -270,10 +281,13 @@ struct DataCatalog {
       std::erase_if(*list, [&](const DataRoute& route) { return predicate(route.descriptor.get_id()); });
   }
   static auto tie_fields(auto& self) {
-    return std::tie(self.routes, self.unreachable_site_names, self.ended_routes, self.silent_site_names);
+    return std::tie(self.routes, self.unreachable_site_names, self.ended_routes, self.silent_site_names,
+                    self.absent_sites);
   }
 };
 
+// Ends the message before an empty absent_sites, which every catalog between gateways has.
+ByteVector encode_message(const DataCatalog& catalog);
 // Empty if the catalog is malformed or breaks a limit.
 std::optional<DataCatalog> parse_data_catalog(ByteSpan bytes);
 

@@ -51,7 +51,8 @@ void read_expected_members(std::string_view text, const std::filesystem::path& p
   std::string fields;
   for (const auto characters : std::views::split(text, '\n')) {
     const std::string_view line(characters.begin(), characters.end());
-    if (line.starts_with("# Expected: camera_count = ") || line.starts_with("# Expected: edges = "))
+    if (line.starts_with("# Expected: camera_count = ") || line.starts_with("# Expected: edges = ") ||
+        line.starts_with("# Expected: relay_sites = "))
       fields += line.substr(kPrefix.size());
     fields += '\n';
   }
@@ -63,6 +64,8 @@ void read_expected_members(std::string_view text, const std::filesystem::path& p
     if (!parse_stream_name(file.edge_names.emplace_back(element.read_string())))
       element.reject_value("expected SITE/INDEX");
   }
+  for (const TomlField& element : read_optional_array(table, "relay_sites", kMaxSiteCount))
+    file.gateway.relay_site_names.push_back(read_name(element));
 }
 
 }  // namespace

@@ -80,6 +80,7 @@ std::string format_gateway_file(const GatewayFile& file) {
   // These are comments, because a gateway of 0.5.0 refuses unknown keys, and must read the file after a rollback.
   if (file.camera_count > 0) append_field(text, "# Expected: camera_count", file.camera_count);
   append_field(text, "# Expected: edges", file.edge_names);
+  append_field(text, "# Expected: relay_sites", file.gateway.relay_site_names);
   append_time(text, file.time);
   append_sites(text, "peers", file.addresses.peers);
   text += format_camera_tables(get_stated_layout(file).cameras,

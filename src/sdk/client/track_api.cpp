@@ -345,6 +345,12 @@ std::vector<std::string> viewcast::list_silent_sites(viewcast_track_client& clie
   return catalog ? catalog->silent_site_names : std::vector<std::string>();
 }
 
+std::vector<viewcast::AbsentSite> viewcast::list_absent_sites(viewcast_track_client& client) {
+  const auto lock = client.endpoint.lock_state();
+  const std::optional<DataCatalog>& catalog = client.endpoint.get_subscriber().get_catalog();
+  return catalog ? catalog->absent_sites : std::vector<AbsentSite>();
+}
+
 bool viewcast::is_listed_track_closed(viewcast_track_client& client, std::string_view track_name) {
   return std::ranges::count(client.closed_track_names, track_name) > 0;
 }

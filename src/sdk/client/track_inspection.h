@@ -9,6 +9,7 @@
 
 #include "core/base/bytes.h"
 #include "core/base/units.h"
+#include "core/wire/data_messages.h"
 #include "sdk/client/input_privacy.h"
 #include "viewcast/tracks.h"
 
@@ -38,5 +39,7 @@ viewcast_result set_backdated_subscriptions(viewcast_track_client& client, std::
 bool is_listed_track_closed(viewcast_track_client& client, std::string_view track_name);
 // DataCatalog::silent_site_names.
 std::vector<std::string> list_silent_sites(viewcast_track_client& client);
+// DataCatalog::absent_sites.
+std::vector<AbsentSite> list_absent_sites(viewcast_track_client& client);
 
 }  // namespace viewcast

@@ -150,6 +150,8 @@ GatewayFile make_gateway_file(const SpaceFile& space, const SiteDescription& sit
   file.listen_address = site.listen_addresses.at(gateway_index);
   for (const SiteDescription& peer : space.sites) {
     file.gateway.site_names.push_back(peer.file.gateway.layout.site_name);
+    if (std::ranges::all_of(peer.clients, [](const Identity& client) { return client.role == Role::kViewer; }))
+      file.gateway.relay_site_names.push_back(peer.file.gateway.layout.site_name);
     const std::vector<std::string>& addresses = peer.file.addresses.public_addresses;
     if (&peer != &site && !addresses.empty())
       file.addresses.peers.push_back({peer.file.gateway.layout.site_name, addresses});

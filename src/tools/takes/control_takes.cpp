@@ -8,6 +8,7 @@
 
 #include "core/base/error.h"
 #include "platform/runtime/process_clock.h"
+#include "sdk/client/track_inspection.h"
 #include "tools/stream_io/track_calls.h"
 #include "tools/takes/space_verdict.h"
 #include "tools/takes/take_clients.h"
@@ -82,6 +83,9 @@ class RecorderMonitor {
     while (poll_recorders(is_answer) ? !std::ranges::all_of(answers_, is_settled)
                                      : read_process_clock() < start_time + timeout)
       client_.wait_for(kPollInterval);
+    for (const AbsentSite& site : list_absent_sites(*client_.get_handle())) {
+      if (answers_.contains(site.site_name)) answers_.at(site.site_name).has_stopped = site.has_stopped;
+    }
     const SpaceVerdict verdict = make_space_verdict(command, answers_);
     for (const std::string& line : verdict.lines) fmt::print("{}\n", line);
     return verdict.is_confirmed;

@@ -72,6 +72,7 @@ void PartRecorder::update_space(const SpaceState& space) {
   const std::scoped_lock lock(mutex_);
   space_.site_names.insert(space.site_names.begin(), space.site_names.end());
   space_.unreachable_site_names = space.unreachable_site_names;
+  space_.stopped_site_names = space.stopped_site_names;
   // A part keeps its clock: the wall clock and that of the space may be far apart.
   if (!space.clock_error || !space_.clock_error) return;
   space_.unix_offset = space.unix_offset;
@@ -104,6 +105,7 @@ PartReport PartRecorder::make_report(recording::Recorder& recorder) {
   if (!sites.empty()) {
     space_.site_names.insert(report.site_name);
     report.site_names = space_.list_expected_sites();
+    report.stopped_site_names.assign(space_.stopped_site_names.begin(), space_.stopped_site_names.end());
   }
   report.clock_error = space_.clock_error;
   report.shift_times(space_.unix_offset);

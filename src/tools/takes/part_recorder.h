@@ -23,6 +23,7 @@ struct SpaceState {
   std::optional<Duration> clock_error;           // Empty if unix_offset is that of the wall clock.
   std::set<std::string> site_names;              // That have a camera or a track.
   std::set<std::string> unreachable_site_names;  // That may have one.
+  std::set<std::string> stopped_site_names;      // Of unreachable_site_names, those that were shut down.
   std::vector<std::string> presented_tracks;     // Of all sites, those that has_presentation_lead selects.
 
   // The sites that need a recorder.

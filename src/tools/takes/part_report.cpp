@@ -125,6 +125,7 @@ std::string format_part_report(const PartReport& report) {
             {"sites", report.site_names},
             {"sources", format_accounts(report.sources)},
             {"off_air_sources", format_accounts(report.off_air_sources)}};
+  if (!report.stopped_site_names.empty()) root["stopped_sites"] = report.stopped_site_names;
   if (report.stop_time) root["stop_us"] = to_unix_us(*report.stop_time);
   if (report.is_stop_private) root["is_stop_private"] = true;
   if (report.end_time) root["end_us"] = to_unix_us(*report.end_time);
@@ -152,6 +153,9 @@ PartReport parse_part_report(std::string_view text, const std::string& file_name
   if (const auto field = root.find_member("clock_error_us")) report.clock_error = Duration(read_count(*field));
   for (const JsonField& name : root.get_member("sites").get_elements(0, SIZE_MAX))
     report.site_names.push_back(read_name(name));
+  if (const auto field = root.find_member("stopped_sites")) {
+    for (const JsonField& name : field->get_elements(0, SIZE_MAX)) report.stopped_site_names.push_back(read_name(name));
+  }
   return report;
 }
 

@@ -31,7 +31,8 @@ struct PartReport {
   std::optional<TimePoint> end_time;    // When this part ended. Empty until it is finished.
   std::optional<Duration> clock_error;  // Empty if the times are on the recorder's wall clock.
   std::vector<std::string> site_names;  // As in PartStatus. Empty if the recorder has reached no gateway.
-  std::vector<SourceAccount> sources;   // Streams, tracks, and the site itself if the recorder has lost its gateways.
+  std::vector<std::string> stopped_site_names;  // Of site_names, those whose gateways were shut down.
+  std::vector<SourceAccount> sources;  // Streams, tracks, and the site itself if the recorder has lost its gateways.
   // For each source that has any, the intervals that are in the off-air file, as gaps.
   std::vector<SourceAccount> off_air_sources;
 

@@ -2,19 +2,30 @@
 
 #include <algorithm>
 
+#include "sdk/client/track_inspection.h"
 #include "tools/recording/presentation_time.h"
 #include "tools/recording/recorder.h"
 #include "tools/takes/take_clients.h"
 
 namespace viewcast::takes {
 
-void SiteRoster::filter_sites(std::span<const std::string> known_names, SpaceState& space) {
+void SiteRoster::filter_sites(std::span<const std::string> known_names, SpaceState& space,
+                              std::span<const AbsentSite> absent_sites) {
   for (const std::string& name : space.site_names) has_sources_[name] = true;
+  for (const AbsentSite& site : absent_sites) {
+    if (site.is_relay) has_sources_.try_emplace(site.site_name, false);
+    if (!site.has_stopped) continue;
+    space.unreachable_site_names.insert(site.site_name);
+    space.stopped_site_names.insert(site.site_name);
+  }
   for (const std::string& name : known_names) {
     if (!space.unreachable_site_names.contains(name)) has_sources_.try_emplace(name, false);
   }
-  std::erase_if(space.unreachable_site_names,
-                [this](const std::string& name) { return has_sources_.contains(name) && !has_sources_.at(name); });
+  const auto is_relay = [this](const std::string& name) {
+    return has_sources_.contains(name) && !has_sources_.at(name);
+  };
+  std::erase_if(space.unreachable_site_names, is_relay);
+  std::erase_if(space.stopped_site_names, is_relay);
 }
 
 SpaceMonitor::SpaceMonitor(const ConnectionOptions& viewer, TrackClient& subscriber)
@@ -49,7 +60,7 @@ SpaceState SpaceMonitor::read_space() {
   for (const SiteLayout& site : layout_source_.get_layout().sites) {
     if (unreachable_names) known_names.push_back(site.site_name);
   }
-  roster_.filter_sites(known_names, space);
+  roster_.filter_sites(known_names, space, list_absent_sites(*subscriber_.get_handle()));
   return space;
 }
 

@@ -1,6 +1,7 @@
 // Reads the clock of the space, and which sites need a recorder.
 #pragma once
 
+#include "core/wire/data_messages.h"
 #include "tools/recording/stream_recorder.h"
 #include "tools/takes/part_recorder.h"
 #include "viewcast/tracks.hpp"
@@ -12,8 +13,10 @@ class SiteRoster {
  public:
   // A site that runs a recorder does not only watch, even if its cameras have not started yet.
   void record_recorder(const std::string& site_name) { has_sources_[site_name] = true; }
-  // Removes from space.unreachable_site_names each site that was seen, and never with a camera, track or recorder.
-  void filter_sites(std::span<const std::string> known_names, SpaceState& space);
+  // Adds the stopped sites to space.unreachable_site_names. Then removes each site that was seen or is listed as a
+  // relay, and has never had a camera, track or recorder.
+  void filter_sites(std::span<const std::string> known_names, SpaceState& space,
+                    std::span<const AbsentSite> absent_sites = {});
 
  private:
   std::map<std::string, bool> has_sources_;  // Of each site that was reachable at some time.

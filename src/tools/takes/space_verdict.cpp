@@ -10,6 +10,7 @@ namespace viewcast::takes {
 namespace {
 
 std::string describe_missing_answer(const SiteAnswer& answer) {
+  if (answer.has_stopped) return "its gateways were shut down, so no recorder answers";
   if (answer.is_off_air) return "off the air, so its recorder cannot answer";
   if (!answer.status) return "no recorder answers";
   if (answer.is_busy()) return fmt::format("is still {}", describe_status(*answer.status));

@@ -14,6 +14,7 @@ struct SiteAnswer {
   std::optional<std::string> take_name;  // That the recorder follows, as of that status.
   bool has_answered = false;             // That status is the one that the command waits for.
   bool is_off_air = false;
+  bool has_stopped = false;  // The site's gateways were shut down.
 
   // Whether the recorder has carried out the cue that names this take, or the stop cue if the name is empty.
   [[nodiscard]] bool confirms_cue(const std::optional<std::string>& cue_take_name) const;

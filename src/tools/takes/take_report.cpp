@@ -164,6 +164,7 @@ TakeReport make_take_report(std::span<const PartReport> parts, TimePoint first_i
   std::map<SiteId, std::map<std::pair<int, uint64_t>, Part>> site_parts;
   TimePoint space_stop_time = kDistantPast;  // Of the cue that was sent to all sites.
   std::map<std::string, SiteId> expected_sites;
+  std::set<std::string> stopped_site_names;
   for (const PartReport& report : parts) {
     take.take_name = report.take_name;
     take.end_time = std::max(take.end_time, report.stop_time.value_or(report.join_time));
@@ -172,12 +173,15 @@ TakeReport make_take_report(std::span<const PartReport> parts, TimePoint first_i
     if (report.is_off_air) take.notes.push_back(fmt::format("{}'s off-air material is included", report.site_name));
     (report.is_off_air ? part.off_air : part.on_air) = &report;
     for (const std::string& name : report.site_names) expected_sites[name] = make_site_id(name);
+    stopped_site_names.insert(report.stopped_site_names.begin(), report.stopped_site_names.end());
   }
   // If each site has stopped off the air, the take lasts until the last of them. A part may trail its own cue.
   if (space_stop_time == kDistantPast) space_stop_time = last_item_time - kMaxStartDelay;
   for (const auto& [name, site] : expected_sites) {
-    if (!site_parts.contains(site))
-      add_unverified_gap(take, name, take.start_time, take.end_time, "no part of this site is among the inputs");
+    if (site_parts.contains(site)) continue;
+    add_unverified_gap(take, name, take.start_time, take.end_time,
+                       fmt::format("{}no part of this site is among the inputs",
+                                   stopped_site_names.contains(name) ? "its gateways were shut down, and " : ""));
   }
   for (const auto& numbered_parts : std::views::values(site_parts)) {
     const auto values = std::views::values(numbered_parts);

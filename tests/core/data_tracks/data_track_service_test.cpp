@@ -274,6 +274,32 @@ TEST(DataTrackCatalogTest, TheFirstListingOfAnIdleLinksOutageNamesItsSiteAsSilen
   EXPECT_EQ(read_catalog().silent_site_names, std::vector<std::string>{"site1"});
 }
 
+TEST(DataTrackCatalogTest, ItNamesTheListedSitesThatHaveStoppedAndTheAbsentRelays) {
+  GatewayNetwork network;
+  GatewayConfig config = make_config(0);
+  config.peers = {{"site1", {make_address(1, 0)}}, {"site3", {make_address(3, 0)}}};
+  config.site_names = {"site0", "site1", "site2"};
+  config.relay_site_names = {"site2"};
+  const GatewayNode& node = network.start_gateway(0, config);
+  ScriptedPeer& viewer = network.connect_peer(node, {Role::kViewer, "site0", 0, "recorder"});
+  ScriptedPeer& guest = network.connect_peer(node, {Role::kViewer, "site0", 0, "guest", {.site_names = {"site0"}}});
+  for (ScriptedPeer* peer : {&viewer, &guest}) peer->send_state(Topic::kDataRequest, DataRequest{});
+  using Sites = std::vector<std::tuple<std::string, bool, bool>>;
+  const auto list_sites = [&](const ScriptedPeer& peer) {
+    network.run_for(5s);
+    const DataCatalog catalog = peer.find_message<DataCatalog>(Topic::kDataCatalog).value();
+    EXPECT_EQ(std::ranges::count(catalog.unreachable_site_names, "site1"), 0);
+    Sites sites;
+    for (const AbsentSite& site : catalog.absent_sites) sites.emplace_back(AbsentSite::tie_fields(site));
+    return sites;
+  };
+  const std::array nodes{&network.start_gateway(1, make_config(1)), &network.start_gateway(3, make_config(3))};
+  EXPECT_EQ(list_sites(viewer), (Sites{{"site2", false, true}}));
+  for (GatewayNode* other : nodes) other->gateway.request_stop(other->get_time());
+  EXPECT_EQ(list_sites(viewer), (Sites{{"site1", true, false}, {"site2", false, true}}));
+  EXPECT_TRUE(list_sites(guest).empty());
+}
+
 TEST(DataTrackCatalogTest, APeerWithoutANameIsUnreachableUntilItAnswers) {
   GatewayNetwork network;
   GatewayConfig config = make_config(0);

@@ -127,6 +127,19 @@ TEST(SiteRosterTest, AnUnreachableSiteThatHadARecorderIsExpected) {
   EXPECT_THAT(space.list_expected_sites(), ElementsAre("lon"));
 }
 
+TEST(SiteRosterTest, AStoppedSiteIsExpectedUnlessItIsARelayThatNeverHadASource) {
+  SiteRoster roster;
+  roster.record_recorder("hub");
+  const std::vector<AbsentSite> absent_sites{{.site_name = "hub", .has_stopped = true, .is_relay = true},
+                                             {.site_name = "lon", .has_stopped = true},
+                                             {.site_name = "relay-1", .has_stopped = true, .is_relay = true},
+                                             {.site_name = "relay-2", .is_relay = true}};
+  SpaceState space{.unreachable_site_names = {"relay-2"}};
+  roster.filter_sites({}, space, absent_sites);
+  EXPECT_THAT(space.list_expected_sites(), ElementsAre("hub", "lon"));
+  EXPECT_THAT(space.stopped_site_names, ElementsAre("hub", "lon"));
+}
+
 SiteAnswer make_answer(PartPhase phase, const std::string& take_name) {
   return {.status = PartStatus{.phase = phase, .take_name = take_name, .site_names = {"lon", "nyc"}},
           .take_name = phase == PartPhase::kRecording ? std::optional(take_name) : std::nullopt,

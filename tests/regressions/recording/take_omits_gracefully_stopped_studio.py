@@ -1,9 +1,10 @@
 """A studio's only gateway gets SIGTERM, as at a reboot, while its camera with a pose and its recorder keep running.
 
-Expected (docs/takes.md): the next take is incomplete, because that camera is expected in every take. In the control,
-the gateway gets SIGKILL.
+Expected (docs/takes.md): the next take is incomplete, because that camera is expected in every take. Each command says
+that the studio was shut down, and none names a relay, which has never started. In the control, the gateway gets SIGKILL.
 """
 
+import re
 import signal
 from pathlib import Path
 
@@ -44,7 +45,8 @@ def is_site_reported_missing():
 
 
 def check_take():
-    write_bundles("".join(format_site(site, [port], SITE_KEYS) for site, port in PORTS.items()))
+    studio_tables = "".join(format_site(site, [port], SITE_KEYS) for site, port in PORTS.items())
+    write_bundles(studio_tables + format_site("relay", [7420]))
     gateways = {site: start_bundled_gateway(f"{site}-gateway-0") for site in PORTS}
     for site, port in PORTS.items():
         start_process(make_camera_command(get_credential(site, "camera-0"), [f"127.0.0.1:{port}"], 500), "cameras.log")
@@ -55,7 +57,12 @@ def check_take():
     results = [run_take_command("start"), run_take_command("stop")]
     results.append(run_viewcast("take", "merge", *Path("nyc/on-air").iterdir(), "--output=take.mcap", check=False))
     exit_codes = [result.returncode for result in results]
-    return exit_codes == [1, 1, 1], "exit code 1 of start, stop and merge", f"{exit_codes}: {results[-1].stdout}"
+    outputs = [result.stdout for result in results]
+    is_described = all(
+        "relay" not in output and bool(re.search("lon: .*shut down", output)) != IS_CONTROL for output in outputs
+    )
+    expected = "exit code 1 of start, stop and merge, which name only lon as missing"
+    return exit_codes == [1, 1, 1] and is_described, expected, f"{exit_codes}: {outputs}"
 
 
-run_case(check_take, expected_failure="intermittent")
+run_case(check_take)
