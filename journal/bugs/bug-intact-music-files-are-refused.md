@@ -7,5 +7,5 @@
 - **Cause:** From reading: `check_timestamp` takes any jump for damage, the stated duration includes the start time, and
   samples before the time 0 are kept. FFmpeg's demuxer refuses the AIFF file.
 - **Fix:** A jump is damage only after FFmpeg has logged an error. The start time is subtracted, and Vorbis samples before
-  the time 0 are discarded. The AIFF file stays open: only a patch of its header could make FFmpeg read it.
-- **Test:** `intact_music_files_are_refused`, and the known issue `piped_aiff_file_is_refused`.
+  the time 0 are discarded. The AIFF file has [its own fix](bug-piped-aiff-file-is-refused.md).
+- **Test:** `intact_music_files_are_refused`.

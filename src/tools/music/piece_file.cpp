@@ -17,6 +17,7 @@ extern "C" {
 #include "core/base/error.h"
 #include "tools/audio/opus_codec.h"
 #include "tools/media/media_decoder.h"
+#include "tools/music/piece_input.h"
 #include "tools/osc/osc_packet.h"
 
 namespace viewcast::music {
@@ -263,10 +264,8 @@ std::vector<int16_t> decode_file(const fs::path& path) {
   media::capture_library_log();
   const uint64_t initial_error_count = media::get_logged_error_count();
   const std::string url = "file:" + path.string();
-  AVIOContext* input = nullptr;
-  if (const int result = avio_open(&input, url.c_str(), AVIO_FLAG_READ); result < 0)
-    throw InputError(media::format_error(result));
-  const media::Handle<AVIOContext, avio_closep> input_guard(input);
+  PieceInput piece_input(url);
+  AVIOContext* input = piece_input.get_context();
   AVFormatContext* file = media::check_allocation(avformat_alloc_context());
   file->pb = input;
   // A playlist cannot open further files or addresses.
