@@ -4,11 +4,6 @@
 #include "tools/osc/osc_packet.h"
 
 namespace viewcast::recording {
-namespace {
-
-constexpr std::string_view kOscFormat = "osc";
-
-}  // namespace
 
 bool has_presentation_lead(std::string_view format) {
   return format == audio::kMusicFormat || format == kOscFormat;

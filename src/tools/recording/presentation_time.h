@@ -10,6 +10,7 @@
 
 namespace viewcast::recording {
 
+inline constexpr std::string_view kOscFormat = "osc";
 // A take has the messages that are presented in it, if they were captured at most this long before it.
 inline constexpr Duration kMaxPresentationLead = audio::kMaxMusicLead;
 

@@ -52,6 +52,7 @@ void TrackRecorder::stop_recording() {
 void TrackRecorder::write_messages(RecordingSink& sink, int64_t unix_offset_us,
                                    std::span<const std::string> site_names) {
   if (!client_) return;
+  if (const std::optional<SpaceClock> clock = client_->get_space_clock()) space_offset_us_ = clock->offset_us;
   while (const viewcast_track_message* message = client_->poll_message()) {
     if (is_excluded(message->track)) continue;
     if (is_presented_before_start(*message, Duration(unix_offset_us))) {
@@ -60,9 +61,12 @@ void TrackRecorder::write_messages(RecordingSink& sink, int64_t unix_offset_us,
     }
     if (!completeness_.record_message(*message)) continue;
     const uint64_t time_ns = static_cast<uint64_t>(message->capture_time_us + unix_offset_us) * 1000;
+    // The time tags of cues are on the clock of the space, from which that of the file may differ by any amount.
+    const int64_t offset_us =
+        message->format == kOscFormat ? space_offset_us_.value_or(unix_offset_us) : unix_offset_us;
     sink.write_frame({.stream_name = message->track,
                       .instant_time_ns = time_ns,
-                      .capture_time_ns = time_ns,
+                      .capture_time_ns = static_cast<uint64_t>(message->capture_time_us + offset_us) * 1000,
                       .epoch = message->epoch,
                       .sequence = message->sequence,
                       .payload = {static_cast<const uint8_t*>(message->payload), message->payload_size},

@@ -29,6 +29,7 @@ class TrackRecorder {
   std::vector<std::string> presented_tracks_;
   TimePoint start_time_;
   std::optional<TrackClient> client_;
+  std::optional<int64_t> space_offset_us_;  // The last that a gateway has stated.
   SiteId own_site_ = SiteId::kNone;
   TrackCompleteness completeness_;
 };

@@ -46,7 +46,7 @@ void PartFiles::write_frame(const recording::RecordedFrame& frame, bool is_priva
   if (!is_private && on_air_) return on_air_->writer.write_frame(frame);
   if (!off_air_) create_off_air_file();
   off_air_.value().writer.write_frame(frame);
-  const TimePoint time(Duration(frame.capture_time_ns / 1000));
+  const TimePoint time(Duration((frame.track ? frame.instant_time_ns : frame.capture_time_ns) / 1000));
   source.report.add_item(time);
   source.report.add_gap({GapKind::kWithheld, time, time, source.item_count, 1, "off the air"});
 }

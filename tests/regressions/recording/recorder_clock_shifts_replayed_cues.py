@@ -43,4 +43,4 @@ def check_replay():
     return abs(interval_s - INTERVAL_S) < 0.5, f"an interval of {INTERVAL_S} s", f"{interval_s:.2f} s"
 
 
-run_case(check_replay, expected_failure="intermittent")
+run_case(check_replay)
