@@ -1,4 +1,6 @@
 // Writes the subscribed frames and messages to one file, and then logs the verdict.
+#include <set>
+
 #include "tools/recording/recorded_layout.h"
 #include "tools/recording/recorder.h"
 
@@ -20,9 +22,24 @@ class FileSink final : public RecordingSink {
   RecordingOutput& output_;
 };
 
+// The subscription precedes the listing of the tracks' formats, so this selects the music by its track's name.
+std::vector<std::string> list_music_patterns(std::span<const std::string> track_patterns) {
+  std::set<std::string> patterns;
+  for (const std::string& pattern : track_patterns) {
+    const std::string site_name = pattern.substr(0, pattern.find('/'));
+    const std::string music_pattern = site_name + "/music";
+    if ((site_name == "*" || is_valid_name(site_name)) && site_name != pattern &&
+        matches_pattern(pattern, music_pattern))
+      patterns.insert(music_pattern);
+  }
+  return {patterns.begin(), patterns.end()};
+}
+
 }  // namespace
 
-bool record_view(const RecordOptions& options, const std::function<bool(uint64_t)>& should_stop) {
+bool record_view(const RecordOptions& given_options, const std::function<bool(uint64_t)>& should_stop) {
+  RecordOptions options = given_options;
+  options.presented_tracks = list_music_patterns(options.tracks);
   Recorder recorder(options);
   RecordingOutput output(options.file);
   FileSink sink(output);

@@ -23,13 +23,13 @@ struct RecordOptions {
   viewcast_viewer_options viewer{.accepts_partial_frames = true};
   Tolerances tolerances;
   std::vector<std::string> excluded_tracks;  // Patterns.
-  // Of the tracks that `tracks` matches, those whose messages from before the start may be presented after it.
+  // Patterns within `tracks`, of the tracks whose messages from before the start may be presented after it.
   std::vector<std::string> presented_tracks;
 };
 
 // Records until should_stop(recorded frame count), which is called about every 10 ms. Returns whether the recording is
 // complete; the file is finished in both cases.
-bool record_view(const RecordOptions& options, const std::function<bool(uint64_t)>& should_stop);
+bool record_view(const RecordOptions& given_options, const std::function<bool(uint64_t)>& should_stop);
 
 // A camera, or the publisher of a track.
 struct ReplayCamera {

@@ -11,6 +11,14 @@
 #include "tools/stream_io/track_calls.h"
 
 namespace viewcast::recording {
+namespace {
+
+bool matches_any_pattern(std::span<const std::string> patterns, const std::string& track_name) {
+  return std::ranges::any_of(patterns,
+                             [&](const std::string& pattern) { return matches_pattern(pattern, track_name); });
+}
+
+}  // namespace
 
 TrackRecorder::TrackRecorder(const RecordOptions& options, TimePoint start_time)
     : excluded_patterns_(options.excluded_tracks),
@@ -34,15 +42,14 @@ TrackRecorder::TrackRecorder(const RecordOptions& options, TimePoint start_time)
 }
 
 bool TrackRecorder::is_presented_before_start(const viewcast_track_message& message, Duration unix_offset) const {
-  if (message.gap != VIEWCAST_TRACK_GAP_NONE || std::ranges::count(presented_tracks_, message.track) == 0) return false;
+  if (message.gap != VIEWCAST_TRACK_GAP_NONE || !matches_any_pattern(presented_tracks_, message.track)) return false;
   const Duration capture_time = Duration(message.capture_time_us) + unix_offset;
   return TimePoint(read_presentation_time(message.format, get_payload(message), capture_time) - unix_offset) <
          start_time_;
 }
 
 bool TrackRecorder::is_excluded(const std::string& track_name) const {
-  return std::ranges::any_of(excluded_patterns_,
-                             [&](const std::string& pattern) { return matches_pattern(pattern, track_name); });
+  return matches_any_pattern(excluded_patterns_, track_name);
 }
 
 void TrackRecorder::stop_recording() {
