@@ -13,5 +13,5 @@
 - **First attempt:** The earlier messages reopened the closed track of a player that had just exited, which made the take
   `unverified`. `player_stopped_before_take_fails_it` guards that.
 - **Cost:** A take with a running player begins up to one lead before its command.
-- **Not chosen:** Fetching all tracks earlier would add a backlog to each take's start, and gaps from before the take. For the
-  same reason, a cue that is sent over 2 s before the take is not fetched.
+- **Not chosen:** Fetching all tracks earlier would add a backlog to each take's start, and gaps from before the take. A cue
+  that is sent over 2 s before the take has [its own fix](bug-take-lacks-cue-sent-long-before.md).

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "core/base/bytes.h"
+#include "tools/recording/pending_cues.h"
 #include "tools/recording/source_report.h"
 #include "viewcast/viewcast.hpp"
 
@@ -25,6 +26,7 @@ struct RecordOptions {
   std::vector<std::string> excluded_tracks;  // Patterns.
   // Patterns within `tracks`, of the tracks whose messages from before the start may be presented after it.
   std::vector<std::string> presented_tracks;
+  PendingCues pending_cues;  // Of tracks that `tracks` matches.
 };
 
 // Records until should_stop(recorded frame count), which is called about every 10 ms. Returns whether the recording is

@@ -39,6 +39,32 @@ TrackRecorder::TrackRecorder(const RecordOptions& options, TimePoint start_time)
   };
   add_patterns(presented_tracks_, kMaxPresentationLead);
   add_patterns(options.tracks, 0us);
+  // A later cue is within that backlog, whatever the error of its capture time.
+  for (const auto& [space_time, cue] : options.pending_cues) {
+    if (cue.capture_time >= start_time_ - kMaxPresentationLead / 2) continue;
+    pending_cues_.emplace(space_time, cue);
+    pending_message_ids_.emplace(cue.track_name, cue.epoch, cue.sequence);
+  }
+}
+
+void TrackRecorder::write_pending_cues(RecordingSink& sink, Duration unix_offset) {
+  const Duration space_offset(space_offset_us_.value_or(unix_offset.count()));
+  const TimePoint end_time = std::min(TimePoint(read_api_clock()), stop_time_);
+  for (auto entry = pending_cues_.begin(); entry != pending_cues_.end(); entry = pending_cues_.erase(entry)) {
+    const auto& [space_time, cue] = *entry;
+    const TimePoint due_time(space_time - space_offset);
+    if (due_time < start_time_) continue;
+    const TimePoint time = std::max(due_time - kMaxPresentationLead, start_time_);
+    if (time > end_time) return;
+    sink.write_frame({.stream_name = cue.track_name,
+                      .instant_time_ns = static_cast<uint64_t>((time.time_since_epoch() + unix_offset) / 1ns),
+                      .capture_time_ns = static_cast<uint64_t>((time.time_since_epoch() + space_offset) / 1ns),
+                      .epoch = cue.epoch,
+                      .sequence = cue.sequence,
+                      .payload = cue.bundle,
+                      .track = cue.track},
+                     cue.is_private);
+  }
 }
 
 bool TrackRecorder::is_presented_before_start(const viewcast_track_message& message, Duration unix_offset) const {
@@ -53,16 +79,20 @@ bool TrackRecorder::is_excluded(const std::string& track_name) const {
 }
 
 void TrackRecorder::stop_recording() {
-  completeness_.stop_recording(TimePoint(read_api_clock()), own_site_);
+  stop_time_ = TimePoint(read_api_clock());
+  completeness_.stop_recording(stop_time_, own_site_);
 }
 
 void TrackRecorder::write_messages(RecordingSink& sink, int64_t unix_offset_us,
                                    std::span<const std::string> site_names) {
   if (!client_) return;
   if (const std::optional<SpaceClock> clock = client_->get_space_clock()) space_offset_us_ = clock->offset_us;
+  write_pending_cues(sink, Duration(unix_offset_us));
   while (const viewcast_track_message* message = client_->poll_message()) {
     if (is_excluded(message->track)) continue;
-    if (is_presented_before_start(*message, Duration(unix_offset_us))) {
+    const bool is_pending_cue = message->gap == VIEWCAST_TRACK_GAP_NONE &&
+                                pending_message_ids_.contains({message->track, message->epoch, message->sequence});
+    if (is_pending_cue || is_presented_before_start(*message, Duration(unix_offset_us))) {
       completeness_.skip_message(message->track);
       continue;
     }

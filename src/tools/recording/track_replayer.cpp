@@ -85,7 +85,9 @@ void TrackReplayer::publish_messages(RecordingReader& reader, ReplayTimeline& ti
       }
       ByteVector payload(message->payload.begin(), message->payload.end());
       if (declaration_.format == "osc") {
-        payload = osc::shift_time_tags(payload, Duration(message->capture_time_ns / 1000),
+        // A message that follows a later one in the file is sent with that one, and keeps the times of its cues.
+        const uint64_t send_time_ns = message->capture_time_ns + (recorded_time_ns - message->instant_time_ns);
+        payload = osc::shift_time_tags(payload, Duration(send_time_ns / 1000),
                                        Duration(last_time_us_) + space_clock.read_offset(client_));
       }
       if (publish_or_drop_message(client_, payload, last_time_us_)) break;

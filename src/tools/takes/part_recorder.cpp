@@ -43,13 +43,14 @@ std::vector<std::string> SpaceState::list_expected_sites() const {
 }
 
 PartRecorder::PartRecorder(const Settings& settings, const std::string& take_name, TimePoint start_time,
-                           SpaceState space, PartFileOptions file_options)
+                           SpaceState space, recording::PendingCues pending_cues, PartFileOptions file_options)
     : options_{.connection = settings.connection,
                .ranking = {settings.site_name + "/*"},
                .tracks = {settings.site_name + "/*"},
                .site_names = {settings.site_name},
                .excluded_tracks = {kOmittedTrackPatterns.begin(), kOmittedTrackPatterns.end()},
-               .presented_tracks = select_site_tracks(space.presented_tracks, settings.site_name)},
+               .presented_tracks = select_site_tracks(space.presented_tracks, settings.site_name),
+               .pending_cues = std::move(pending_cues)},
       unfinished_takes_(settings.directory, settings.site_name),
       space_(std::move(space)),
       report_{.take_name = take_name,

@@ -50,7 +50,7 @@ class PartRecorder final : public RunningPart {
   };
 
   PartRecorder(const Settings& settings, const std::string& take_name, TimePoint start_time, SpaceState space,
-               PartFileOptions file_options);
+               recording::PendingCues pending_cues, PartFileOptions file_options);
 
   void update_space(const SpaceState& space) override;
   void stop_take(TimePoint stop_time, bool is_private_cue) override;

@@ -21,7 +21,8 @@ std::string describe_interrupted_take(const std::string& take_name) {
 PartSequence::PartSequence(const PartRecorder::Settings& settings, SpaceMonitor& space)
     : PartSequence(
           [settings, &space](const std::string& take_name, TimePoint start_time, const PartFileOptions& file_options) {
-            return std::make_unique<PartRecorder>(settings, take_name, start_time, space.read_space(), file_options);
+            return std::make_unique<PartRecorder>(settings, take_name, start_time, space.read_space(),
+                                                  space.get_pending_cues(), file_options);
           },
           [&space] { return space.read_space(); }) {}
 

@@ -88,6 +88,7 @@ class StudioRecorder {
   }
 
   void merge_message(const viewcast_track_message& message) {
+    if (is_own_track(message.track)) space_.record_own_message(message);
     const std::optional<TakeCue> cue = parse_take_message(message).cue;
     if (!cue) return;
     const TimePoint time = std::min(get_last_message_capture_time(*subscriber_.get_handle()), read_process_clock());

@@ -33,6 +33,11 @@ SpaceMonitor::SpaceMonitor(const ConnectionOptions& viewer, TrackClient& subscri
       layout_options_{.connection = viewer},
       layout_source_(layout_options_, read_process_clock()) {}
 
+void SpaceMonitor::record_own_message(const viewcast_track_message& message) {
+  recording::update_pending_cues(message, is_last_message_private(*subscriber_.get_handle()),
+                                 space_clock_.read_offset(subscriber_), pending_cues_);
+}
+
 SpaceState SpaceMonitor::read_space() {
   SpaceState space{.unix_offset = Duration(recording::read_wall_clock_offset_us())};
   if (const std::optional<SpaceClock> clock = subscriber_.get_space_clock())

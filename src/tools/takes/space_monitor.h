@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/wire/data_messages.h"
+#include "tools/osc/space_time.h"
 #include "tools/recording/stream_recorder.h"
 #include "tools/takes/part_recorder.h"
 #include "viewcast/tracks.hpp"
@@ -27,12 +28,17 @@ class SpaceMonitor {
   SpaceMonitor(const ConnectionOptions& viewer, TrackClient& subscriber);
 
   SpaceState read_space();
+  // Call it for each message of the own site, directly after the subscriber has polled it.
+  void record_own_message(const viewcast_track_message& message);
+  [[nodiscard]] const recording::PendingCues& get_pending_cues() const { return pending_cues_; }
 
  private:
   TrackClient& subscriber_;
   recording::RecordOptions layout_options_;
   recording::StreamRecorder layout_source_;  // It has no streams, and only lists the cameras.
   SiteRoster roster_;
+  osc::SpaceClockOffset space_clock_;
+  recording::PendingCues pending_cues_;
 };
 
 }  // namespace viewcast::takes
