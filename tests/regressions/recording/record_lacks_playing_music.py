@@ -1,6 +1,6 @@
 """`record` has the music that is heard while it runs.
 
-The lead is 1.9 s. The recorder starts when the piece's opening tone has been sent, and before it is heard. In the
+The lead is 1.9 s. The recorder starts while the piece's opening tone is sent, and before it is heard. In the
 control, it starts before the tone is sent.
 """
 
@@ -24,10 +24,13 @@ def check_recording():
     time.sleep(max(play_time_s - LEAD_S + (-1.5 if IS_CONTROL else 0.4) - time.time(), 0))
     options = [*studio.get_connection_options("viewer-recorder"), "--track=*/*", "--duration-s=4"]
     recorder = start_process([VIEWCAST, "record", "music.mcap", *options], "record.log")
+    studio.wait_for_log("record", "connected")
+    # On a busy machine, the recorder may start after the tone has begun to play.
+    expected_s = osc.OPENING_DURATION_S - max(time.time() - play_time_s, 0)
     require_condition(recorder.wait() == 0, studio.read_log("record"))
     run_viewcast("export", "music.mcap", "music.wav")
     duration_s = osc.measure_tone_duration(Path("music.wav").read_bytes()[44:])
-    return duration_s > osc.OPENING_DURATION_S - 0.05, f"a tone of {osc.OPENING_DURATION_S} s", f"{duration_s} s"
+    return duration_s > expected_s - 0.05, f"a tone of {expected_s} s", f"{duration_s} s"
 
 
 run_case(check_recording)

@@ -243,6 +243,23 @@ TEST_F(MusicPlayerTest, ATimedLoadIsDecodedAheadSoThatItsPieceStartsWhole) {
   EXPECT_EQ(std::ranges::count(player.render_block(10s, kSecond), kLevel), 2 * kSecond);
 }
 
+// A known issue: expect the piece to be heard from 0.3 s on once it is fixed.
+TEST_F(MusicPlayerTest, ExpectedFailureALoadThatEndsAfterItsTimeSkipsTheOpening) {
+  write_piece("duet.wav");
+  write_piece("solo.wav");
+  std::promise<void> load_end;
+  MusicPlayer player({directory_.get_path()}, [&](const std::filesystem::path& path) {
+    load_end.get_future().wait();
+    return load_piece(path);
+  });
+  send_command(player, "load", {"solo"}, 300ms);
+  send_command(player, "play", {}, 300ms);
+  EXPECT_EQ(std::ranges::count(player.render_block(0s, kSecond), kLevel), 0);
+  load_end.set_value();
+  while (results_.size() < 2) player.render_block(1s, 1);
+  EXPECT_EQ(player.describe_state(), "solo.wav: playing at 0:00.7 of 0:04.0");
+}
+
 TEST_F(MusicPlayerTest, ALoadDoesNotWaitForTheDecodingOfACancelledOne) {
   write_piece("short.wav");
   write_piece("long.wav");

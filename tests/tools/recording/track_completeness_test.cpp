@@ -85,6 +85,13 @@ TEST_F(TrackCompletenessTest, ATrackThatConfirmsItsSilenceIsComplete) {
   EXPECT_THAT(verdict.failures, IsEmpty());
 }
 
+// A known issue: expect no failure once it is fixed. A gateway lists a crashed publisher's track for 2 s.
+TEST_F(TrackCompletenessTest, ExpectedFailureAPublisherThatCrashedBeforeTheStartIsUnverified) {
+  completeness = TrackCompleteness({"a/cues"}, {}, TimePoint(1s));
+  record_idle_report(500ms);
+  EXPECT_THAT(finish_recording(/*has_later_report=*/false).failures, ElementsAre(HasSubstr("unverified from 0.00")));
+}
+
 TEST_F(TrackCompletenessTest, AStatedLimitFindsAStalledTrack) {
   tolerances.max_silences = {{"*/cues", 2s}};
   record_message(1s);

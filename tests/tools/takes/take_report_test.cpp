@@ -48,6 +48,21 @@ TEST(TakeReportTest, TheWaitForAKeyFrameAfterATimelyCueIsNoGap) {
   EXPECT_THAT(list_gaps({make_part("lon", 200ms, 1500ms)}), IsEmpty());
 }
 
+// A known issue: expect a gap once it is fixed.
+TEST(TakeReportTest, ExpectedFailureAStreamThatBeginsUnderHalfASecondLateHasNoGap) {
+  EXPECT_THAT(list_gaps({make_part("lon", 450ms, 450ms)}), IsEmpty());
+}
+
+// A known issue: expect no gap once it is fixed. The gateway's cache has supplied the frames during the restart.
+TEST(TakeReportTest, ExpectedFailureARestartThatLosesNoFrameIsUnverified) {
+  PartReport first = make_part("lon");
+  first.stop_time.reset();
+  first.end_time = first.sources[0].last_item_time = kStartTime + 5s;
+  PartReport second = make_part("lon", 5200ms, 4900ms);
+  second.part_number = 2;
+  EXPECT_THAT(list_gaps({first, second}), ElementsAre(HasSubstr("lon: unverified from 5.00 to 5.20 s")));
+}
+
 TEST(TakeReportTest, TheStatusOfARestartedRecorderHasAGap) {
   PartReport part = make_part("lon", 6s, 6s);
   EXPECT_EQ(describe_part_problem(part), "gaps in lon");
