@@ -14,12 +14,10 @@ constexpr Duration kSpaceOffset = 1'800'000'000s;
 class PendingCuesTest : public testing::Test {
  protected:
   void add_packet(const ByteVector& packet, Duration capture_time, bool is_private = false) {
-    update_pending_cues({.track = "a/cues",
-                         .format = "osc",
-                         .capture_time_us = capture_time.count(),
-                         .payload = packet.data(),
-                         .payload_size = packet.size()},
-                        is_private, kSpaceOffset, cues);
+    viewcast_track_message message{.track = "a/cues", .payload = packet.data(), .payload_size = packet.size()};
+    message.format = "osc";
+    message.capture_time_us = capture_time.count();
+    update_pending_cues(message, is_private, kSpaceOffset, cues);
   }
 
   void add_cue(std::string_view address, Duration capture_time, Duration due_time, bool is_private = false) {
