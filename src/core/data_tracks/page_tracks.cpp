@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kLingerDuration = 5s;
 // After this silence of one page, another may publish on an exclusive track.
 constexpr Duration kExclusiveDuration = 1s;
+// Bounds the burst of a page that states old capture times.
+constexpr Duration kMaxCreditDuration = 10s;
 
 }  // namespace
 
@@ -84,12 +86,14 @@ PageResponse PageTracks::publish_message(TimePoint now, uint64_t session_id, con
       now < epoch.last_capture_time + kExclusiveDuration) {
     return refuse(fmt::format("another page is publishing the track {}", name));
   }
-  if (!epoch.rate_limiter.charge_message(now, epoch.descriptor, request.payload->size())) {
+  // Capture times never decrease, and the error grows by the shift.
+  const TimePoint capture_time = std::min(std::max(request.capture_time, epoch.last_capture_time), now);
+  // The backlog of a stalled line uses the rate of the stall.
+  const Duration credit_duration = std::min(now - capture_time, kMaxCreditDuration);
+  if (!epoch.rate_limiter.charge_message(now, epoch.descriptor, request.payload->size(), credit_duration)) {
     return refuse(fmt::format("the track {} exceeds {} bits or {} messages per second", name,
                               track.kind->bits_per_second, track.kind->messages_per_second));
   }
-  // Capture times never decrease, and the error grows by the shift.
-  const TimePoint capture_time = std::min(std::max(request.capture_time, epoch.last_capture_time), now);
   const Duration shift = std::chrono::abs(capture_time - request.capture_time);
   const DataPacket header{.sequence = ++epoch.last_sequence,
                           .capture_time = capture_time,

@@ -198,6 +198,40 @@ TEST_F(PageTracksTest, RefusesOtherNamesAnExcessiveRateAndASecondPage) {
     EXPECT_EQ(send_request(node, "page-take", 10, session_id).outcome, PageOutcome::kAccepted);
 }
 
+TEST_F(PageTracksTest, TheBacklogOfAStalledLineUsesTheRateOfTheStall) {
+  GatewayNode& node = *gateways_[0];
+  const auto publish_voice = [&](Duration age) {
+    const PageRequest request{
+        .track_name = "page-voice", .capture_time = node.get_time() - age, .payload = ByteVector(100)};
+    return node.gateway.get_data_tracks().receive_page_request(node.get_time(), 1, request).outcome ==
+           PageOutcome::kAccepted;
+  };
+  ASSERT_TRUE(publish_voice(0s));
+  network_.run_for(3s);
+  for (Duration age = 2980ms; age >= 0s; age -= 20ms) ASSERT_TRUE(publish_voice(age)) << age.count();
+  network_.run_for(20s);
+  int accepted_count = 0;
+  while (publish_voice(1h)) ++accepted_count;
+  EXPECT_LT(accepted_count, 11 * 50);
+}
+
+// A known issue: expect a new epoch or a gap once it is fixed. A take lacks what the page captured in between.
+TEST_F(PageTracksTest, ExpectedFailureAPageThatReconnectsContinuesItsSequenceNumbers) {
+  GatewayNode& node = *gateways_[0];
+  deliver_message(node);
+  node.gateway.get_data_tracks().close_page_session(node.get_time(), 1);
+  network_.run_for(2s);
+  EXPECT_EQ(send_request(node, "page-view", 10, 2).outcome, PageOutcome::kAccepted);
+  network_.run_for(300ms);
+  std::map<uint64_t, uint64_t> epochs;  // By sequence number.
+  for (const ByteVector& bytes : subscriber_->data_packets) {
+    const DataPacket packet = parse_data_packet(bytes).value();
+    if (packet.sequence != 0) epochs[packet.sequence] = packet.epoch;
+  }
+  EXPECT_EQ(epochs.size(), 2);
+  EXPECT_EQ(epochs.at(1), epochs.at(2));
+}
+
 TEST_F(PageTracksTest, ATrackEndsAfterItsLastSession) {
   const auto is_listed_as_closed = [this] {
     return subscriber_->find_message<DataCatalog>(Topic::kDataCatalog).value().routes.at(0).descriptor.is_closed;
