@@ -1,7 +1,7 @@
 """A studio's only gateway gets SIGTERM, as at a reboot, while its camera with a pose and its recorder keep running.
 
 Expected (docs/takes.md): the next take is incomplete, because that camera is expected in every take. Each command says
-that the studio was shut down, and none names a relay, which has never started. In the control, the gateway gets SIGKILL.
+that the studio was shut down, and none names a relay that has never started. In the control, the gateway gets SIGKILL.
 """
 
 import re
