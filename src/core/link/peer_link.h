@@ -33,6 +33,8 @@ class PeerLink {
   void send_padding(TimePoint now, size_t byte_count);
 
   void set_heartbeat_interval(TimePoint now, Duration interval);
+  // Only a link that carries tracks or requests has such frequent heartbeats.
+  [[nodiscard]] bool is_in_use() const { return heartbeat_interval_ < 100ms; }
   void set_probing(TimePoint now, bool is_enabled);
   void seed_path(TimePoint now, const PathSeed& seed);
   void send_frame(TimePoint now, const FramePointer& frame, const SendOptions& options);

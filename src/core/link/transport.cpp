@@ -108,7 +108,11 @@ class Transport::Implementation final : public SessionListener, public FrameRece
     const auto count_bytes = [this] {
       return std::reduce(statistics.uplink_bytes.begin(), statistics.uplink_bytes.end());
     };
-    while (const auto turn = control_pacer.poll_turn(now)) {
+    const auto is_in_use = [this](PeerId peer) {
+      const PeerLink* link = find_link(peer);
+      return link != nullptr && link->is_in_use();
+    };
+    while (const auto turn = control_pacer.poll_turn(now, is_in_use)) {
       const uint64_t start_byte_count = count_bytes();
       if (PeerLink* link = find_link(turn->peer)) link->run_timers(now, turn->is_feedback_due);
       // An estimate that is too low must not silence the heartbeats and the feedback that correct it.

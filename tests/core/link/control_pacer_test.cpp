@@ -20,6 +20,23 @@ TEST(ControlPacerTest, BusyPeersShareAThirdOfTheUplinkEqually) {
   for (const int turn_count : turn_counts) EXPECT_NEAR(turn_count, 100, 2);
 }
 
+TEST(ControlPacerTest, PeersInUseGetThreeOfFourTurnsDuringABacklog) {
+  ControlPacer pacer;
+  std::array<int, 28> turn_counts{};
+  const auto is_in_use = [](PeerId peer) { return static_cast<size_t>(peer) < 3; };
+  for (TimePoint now{0s}; now < TimePoint(3s); now += 1ms) {
+    for (uint32_t index = 0; index < turn_counts.size(); ++index) pacer.add_turn({.peer = PeerId{index}});
+    while (const auto turn = pacer.poll_turn(now, is_in_use)) {
+      ++turn_counts.at(static_cast<size_t>(turn->peer));
+      pacer.charge_turn(now, 1ms);
+    }
+  }
+  for (uint32_t index = 0; index < turn_counts.size(); ++index) {
+    const int expected_count = is_in_use(PeerId{index}) ? 250 : 10;
+    EXPECT_NEAR(turn_counts.at(index), expected_count, expected_count * 0.1) << "peer " << index;
+  }
+}
+
 TEST(ControlPacerTest, WaitingPeerGetsOneTurnThatKeepsItsDueFeedback) {
   ControlPacer pacer;
   const TimePoint start_time{1s};

@@ -21,4 +21,4 @@ def check_recovery():
     return not any(counts), "no missed recovery", f"{counts} by seed"
 
 
-run_case(check_recovery, expected_failure="deterministic")
+run_case(check_recovery)
