@@ -343,6 +343,12 @@ void SourceRouter::describe_trees(std::map<TrackId, TreeNodeStatus>& nodes) cons
   for (const auto& [track, parent] : parents) {
     const auto entry = nodes.find(track);
     if (entry == nodes.end() || (!receptions_.contains(track) && entry->second.children.empty())) continue;
+    // It may also be older than the grants that have replaced its tree, as after the source's failure. For a site that
+    // still has children from those, the routed parent therefore counts only while its frames arrive.
+    const TrackStatus* status = find_status(track);
+    const TreeNode* node = site_.find_node(track);
+    if (status != nullptr && status->state != StreamState::kFlowing && node != nullptr && node->granted_edge_count > 0)
+      continue;
     if (entry->second.parent == SiteId::kNone) entry->second.parent = parent;
   }
   for (const auto& [track, reception] : receptions_) {
