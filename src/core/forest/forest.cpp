@@ -186,9 +186,8 @@ class Forest::Implementation {
     if (status.state == StreamState::kRejoining && !node.subscription.is_granted() && !has_had_frames &&
         !node.is_pure_relay())
       status.state = StreamState::kNoBandwidth;
-    // A viewer with a longer deadline has made the path fast enough, and the node requests the track again.
-    if (status.detail.cause == RefusalCause::kPathTooLong && node.subscription.is_active() &&
-        !find_path_fault(site_, node))
+    // A viewer with a longer deadline or a newer catalog has made the delay fit, and the node requests the track again.
+    if (is_delay_cause(status.detail.cause) && node.subscription.is_active() && !find_path_fault(site_, node))
       status.detail = RefusalDetail::make_no_frames(node.track.site, site_.config.site, 0s);
     if (status.detail.cause == RefusalCause::kNone) status.detail = explain_poor_delivery(site_, node);
     const TrackStatus* routed_status = router_.find_status(node.track);

@@ -113,6 +113,7 @@ TimePoint get_hold_down_end_time(TimePoint now, const Route& route) {
 
 std::map<SiteId, RouteEntry> select_routes(const SiteState& site, TimePoint now) {
   std::map<SiteId, RouteEntry> entries;
+  std::map<SiteId, Route> fastest_uncertain_routes;
   for (const auto& [id, neighbor] : site.neighbors) {
     const auto add_route = [&, id = id, &neighbor = neighbor](const Route& upstream) {
       const std::optional route = extend_route(site, upstream, id, neighbor);
@@ -120,11 +121,18 @@ std::map<SiteId, RouteEntry> select_routes(const SiteState& site, TimePoint now)
       const RouteEntry entry{*route, id, now, get_hold_down_end_time(now, *route)};
       RouteEntry& best = entries.try_emplace(route->source, entry).first->second;
       if (get_route_cost(*route) < get_route_cost(best.route)) best = entry;
+      if (route->delay_error_ms == 0) return;
+      Route& fastest = fastest_uncertain_routes.try_emplace(route->source, *route).first->second;
+      if (route->delay < fastest.delay) fastest = *route;
     };
     if (!is_link_up(neighbor, now)) continue;
     add_route({.source = id});
     if (neighbor.path.is_following_sibling) continue;
     for (const auto& [source, route] : neighbor.routes) add_route(route);
+  }
+  for (const auto& [source, route] : fastest_uncertain_routes) {
+    RouteEntry& entry = entries.at(source);
+    if (route.delay < entry.route.delay) entry.min_detour_delay = route.delay - route.get_delay_error();
   }
   return entries;
 }
@@ -238,7 +246,9 @@ std::optional<Duration> get_min_delay(const SiteState& site, SiteId source, cons
 
 Duration get_route_delay_error(const SiteState& site, SiteId source) {
   const auto entry = site.routes.find(source);
-  return entry == site.routes.end() ? 0us : entry->second.route.get_delay_error();
+  if (entry == site.routes.end()) return 0us;
+  const Route& route = entry->second.route;
+  return std::max(route.get_delay_error(), route.delay - entry->second.min_detour_delay.value_or(route.delay));
 }
 
 Duration get_route_delay_increase(const SiteState& site, SiteId source) {

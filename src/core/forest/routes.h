@@ -28,7 +28,8 @@ SiteId find_last_hop(const SiteState& site, SiteId source);
 std::optional<Duration> get_min_delay(const SiteState& site, SiteId source, const TrackDescriptor& descriptor);
 // By how much the delay of the route from `source` exceeds its least value of the last 2 s.
 Duration get_route_delay_increase(const SiteState& site, SiteId source);
-// By how much the delay of the route from `source` may be too high, or 0 if its sites' clocks are fine.
+// By how much the delay of the route from `source` may exceed that of the fastest path, or 0 if the sites' clocks are
+// fine.
 Duration get_route_delay_error(const SiteState& site, SiteId source);
 
 // Whether a neighbour that should be sending fast heartbeats is silent.

@@ -72,6 +72,8 @@ struct RouteEntry {
   TimePoint hold_down_end_time;  // Until then, the route is not advertised.
   // The link from the source, if it is up and `route` avoids it. It is advertised to last_hop instead of `route`.
   std::optional<Route> direct_route;
+  // The least delay that coarse clocks allow for a route that measures faster than `route`, but has more hops.
+  std::optional<Duration> min_detour_delay;
   // The least route.delay of about the last 2 s, and when it was last measured. A standing queue may add the rest.
   Duration least_delay = route.delay;
   TimePoint least_delay_time = change_time;

@@ -124,9 +124,10 @@ bool meets_viewer_deadline(const RefusalDetail& path, const SiteLayer& layer, co
 // Whether the site's observations also hold now and for this viewer.
 bool is_cause_valid(const TrackStatus& status, const SiteLayer& layer, const ViewerConstraints& viewer) {
   const RefusalCause cause = status.detail.cause;
-  // A lack of capacity explains missing frames only while the source has frames to send. It does not explain the wait
-  // for the first frame of a track that was never refused.
+  // A lack of capacity explains missing frames only while the source has frames to send. Neither it nor loss explains
+  // the wait for the first frame of a track that was never refused.
   if (is_capacity_cause(cause)) return layer.has_recent_source_frames && status.state != StreamState::kJoining;
+  if (cause == RefusalCause::kPathLossy) return status.state != StreamState::kJoining;
   if (cause == RefusalCause::kPathTooLong) return !meets_viewer_deadline(status.detail, layer, viewer);
   return cause != RefusalCause::kClockError || layer.is_clock_settled;
 }

@@ -9,7 +9,8 @@ namespace {
 // Healthy clocks take up to this much from the deadline.
 constexpr Duration kMaxUsualClockError = 15ms;
 // A camera that connects or resumes first sends frames that are stamped with no running gateway's clock. Their unknown
-// capture times are no fault of a clock or path.
+// capture times are no fault of a clock or path. Nor is the error with which a session covers a shorter route, while it
+// tests for a clock step.
 constexpr Duration kMinUnboundedErrorDuration = 400ms;
 
 Duration get_last_hop_error(const CaptureTiming& timing) {
@@ -24,14 +25,19 @@ void StatusReporter::set_gateway_status(TimePoint now, const StreamStatus& statu
 }
 
 void StatusReporter::record_late_frame(TimePoint now, const CaptureTiming& timing) {
-  if (timing.capture_time - timing.earliest_time >= kMaxClockError / 2) {
+  const Duration clock_error = timing.capture_time - timing.earliest_time;
+  const auto& last_frame = get_record().last_frame;
+  const bool has_error_jumped =
+      last_frame && now - timing.capture_time + kMaxUsualClockError <= settings_.deadline &&
+      clock_error > (2 * (last_frame->timing.capture_time - last_frame->timing.earliest_time)) + kMaxUsualClockError;
+  if (clock_error >= kMaxClockError / 2 || has_error_jumped) {
     const Duration gap = now - std::exchange(unbounded_frame_time_, now);
     if (gap > kObservationLifetime + buffer_.get_timeout_extension()) unbounded_start_time_ = now;
     if (now < unbounded_start_time_ + kMinUnboundedErrorDuration) return;
   }
   last_late_frame_ = {.arrival_time = now,
                       .age = now - timing.capture_time,
-                      .clock_error = timing.capture_time - timing.earliest_time,
+                      .clock_error = clock_error,
                       .last_hop_error = get_last_hop_error(timing)};
 }
 

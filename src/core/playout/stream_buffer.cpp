@@ -40,6 +40,13 @@ void StreamBuffer::set_layer_limit(TimePoint now, uint8_t layer_limit) {
 }
 
 void StreamBuffer::set_gateway_status(TimePoint now, const StreamStatus& status) {
+  // A refused stream that is no longer described may return with a shorter period, ahead of its descriptor.
+  if (TrackDescriptor descriptor = get_base_track().get_descriptor();
+      status.layers.empty() && is_refusal(get_base_track().get_gateway_state()) &&
+      settings_.is_slower(descriptor.period, settings_.space_period)) {
+    descriptor.period = settings_.space_period;
+    tracks_.front().set_descriptor(descriptor);
+  }
   for (size_t layer = 0; layer < tracks_.size(); ++layer) {
     const bool is_described = layer < status.layers.size();
     tracks_[layer].set_gateway_state(now, is_described && layer > 0 ? status.layers[layer].state : status.state);

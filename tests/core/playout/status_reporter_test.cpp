@@ -48,6 +48,17 @@ TEST_F(StatusReporterTest, AnExpiredFigureIsReplaced) {
   EXPECT_EQ(get_last_detail('A').delay, 90ms);
 }
 
+TEST_F(StatusReporterTest, AJumpOfTheClockErrorIsStatedOnlyIfItLasts) {
+  send_frames("A", {.end_tick = 15});
+  send_frames("A", {.first_tick = 15, .end_tick = 20, .error_bound = 280ms});
+  send_frames("A", {.first_tick = 20, .end_tick = 60});
+  send_frames("A", {.first_tick = 60, .end_tick = 75, .error_bound = 280ms});
+  run_until(get_tick_time(60));
+  EXPECT_THAT(list_status_causes('A'), testing::Not(testing::Contains("clock_error")));
+  run_until(get_tick_time(75));
+  EXPECT_EQ(get_last_detail('A').cause, RefusalCause::kClockError);
+}
+
 TEST_F(StatusReporterTest, KeyFramesThatAreAlwaysLateAreReportedAsLateFrames) {
   constexpr int kInterval = 30;
   describe_stream(1ms, 'A', {{.is_inter_coded = true}});
