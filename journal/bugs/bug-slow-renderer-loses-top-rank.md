@@ -12,8 +12,25 @@
   frames have expired in the last 5 s. Playout then skips the instants of lower ranks while a higher rank's awaited key
   frame is queued. In 3 runs, the top rank got 114 to 116 frames and the local stream 175; the control got 109.
 - **Cost.** The skip breaks the lower ranks' chains before the backlog would have.
-- **Remaining,** found by another independent tester (a model), and not attempted. An application that takes 45 ms for
-  each of three frames gets 82 frames of a distant top rank, and 150 of each local stream. The distant frames have less
-  time left, so they probably expire first. `slow_decoder_favours_lower_ranks` is the expected failure.
-- **Tests.** `SlowRendererTest.*` covers every offset between the key frames; 21 of its 45 cases fail without the fix.
-  `slow_renderer_loses_top_rank` depends on real time, so it stays `intermittent`.
+- **Tests.** `SlowRendererTest.*` covers every offset between the key frames; 21 of its first 45 cases fail without the
+  fix. `slow_renderer_loses_top_rank` depends on real time.
+
+## A slow decoder
+
+- **Found by** another independent tester (a model). An application that takes 45 ms for each of three frames got 82
+  frames of a distant top rank, and 150 of each local stream.
+- **Cause.** Each instant of three frames makes the next one 68 ms older, so all chains break three frames after the top
+  rank's key frame. The local streams restart with an age of 1 ms instead of 105 ms, and so last longer.
+- **Fix.** `BacklogMonitor` keeps the time that instants of each frame count take. Before a chain would expire, playout
+  omits the lowest ranks, down to a count that takes under a period. A stream that starts, or whose next frame is
+  overdue, is never omitted, so `frame_missing` stays true and no rank starves.
+- **Result,** in the unit test: of 150 frames, the top rank gets 150 instead of 30 to 80 beside inter-coded ranks, and 150
+  instead of 46 beside intra-coded ones.
+- **Failed attempts.** A mean over 16 instants learned too slowly, since instants of all streams are rare: 56 to 140
+  frames. It is now the least of the last three, which a pause does not raise either. Leaving room only for a second
+  instant of the same size gave 60 to 140, because a third stream's key frame then broke the chain.
+- **Cost.** Such an application gets fewer frames of its lower ranks: 30 and 10 inter-coded ones, or 68 instead of 120
+  intra-coded ones. An application that keeps up is not affected.
+- **Tests.** `SlowRendererTest.ASlowDecoder*` and `.IntraCodedLowerRanksOfASlowDecoder*`, whose 30 cases fail without the
+  fix. They replace the real-time case `slow_decoder_favours_lower_ranks`, and require 90% of all frames instead of 70% of
+  the highest count.

@@ -126,6 +126,30 @@ bool Playout::delays_higher_rank(TimePoint now, const Timeline& timeline, const 
   });
 }
 
+void Playout::shed_lower_ranks(TimePoint now, InstantPlan& plan) const {
+  const Duration period = settings_.tick_period;
+  // This instant makes the next one excess_time older. That one may hold all streams, because a stream that starts or
+  // is overdue is never removed.
+  const Duration excess_time = backlog_monitor_.get_processing_time(plan.delivered.size()) - period;
+  if (excess_time <= 0us) return;
+  const Duration next_excess_time =
+      std::max(excess_time, backlog_monitor_.get_processing_time(live_streams_.size()) - period);
+  if (now + excess_time + next_excess_time + wakeup_.get_margin() + kSchedulingMargin <= plan.tick.useful_expiry_time)
+    return;
+  size_t frame_count = plan.delivered.size();
+  while (frame_count > 0 && backlog_monitor_.get_processing_time(frame_count) > period) --frame_count;
+  const auto has_intact_chain = [](const PlayoutStream* stream) { return stream->buffer.has_intact_chain(); };
+  if (std::ranges::none_of(std::span(plan.delivered).first(frame_count), has_intact_chain)) return;
+  for (; plan.delivered.size() > frame_count; plan.delivered.pop_back()) {
+    PlayoutStream* stream = plan.delivered.back();
+    const StatusReporter& reporter = stream->reporter;
+    if (reporter.is_refused() || !reporter.is_next_frame_expected(now)) return;
+    std::erase_if(plan.status_changes, [stream](const StatusChange& change) { return change.stream == stream; });
+    if (!reporter.get_record().is_refused())
+      plan.status_changes.push_back({.stream = stream, .status = reporter.describe_missing_frame(now)});
+  }
+}
+
 std::optional<InstantPlan> Playout::plan_due_tick(TimePoint now, Timeline& timeline) {
   while (const auto tick = timeline.find_oldest_tick()) {
     const bool is_awaiting = now < timeline.release_timer.get_completion_time(*tick, timeline.live_streams);
@@ -150,6 +174,7 @@ std::optional<InstantPlan> Playout::plan_due_tick(TimePoint now, Timeline& timel
     } else if (delays_higher_rank(now, timeline, plan)) {
       skip_ticks(timeline, tick->end, FrameDropCause::kExpired);
     } else {
+      shed_lower_ranks(now, plan);
       return plan;
     }
     drop_expired_ticks(now, timeline);  // A later tick expires earlier if its clock errors are larger.
@@ -230,7 +255,7 @@ void Playout::record_instant(TimePoint now, Timeline& timeline, const InstantPla
                             })->timing;
   timeline.release_timer.record_instant(now);
   instant_time_ = now;
-  backlog_monitor_.record_instant(now);
+  backlog_monitor_.record_instant(now, frames.size());
   if (plan.is_complete) {
     // The instant proves recovery from a crash before its capture and before the next view.
     const View* next_view = views_.find_view_after(plan.view_id);

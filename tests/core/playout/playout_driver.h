@@ -79,8 +79,11 @@ class PlayoutDriver {
   void schedule_pause(TimePoint start, TimePoint end) {
     schedule_action(start, [=, this](TimePoint) { resume_time_ = end; });
   }
-  // The application does not poll for render_time after each instant.
-  void set_render_time(Duration render_time) { render_time_ = render_time; }
+  // After each instant, the application does not poll for render_time, plus frame_time for each of its frames.
+  void set_render_time(Duration render_time, Duration frame_time = {}) {
+    render_time_ = render_time;
+    frame_time_ = frame_time;
+  }
 
   void run_until(TimePoint end) {
     while (true) {
@@ -96,8 +99,8 @@ class PlayoutDriver {
       for (size_t event_count = 0; auto event = playout_.poll_event(now_); ++event_count) {
         if (event_count == kMaxEventCountPerWakeup) throw std::runtime_error("poll_event returns events without end");
         events_.push_back({.time = now_, .event = std::move(*event)});
-        if (render_time_ > 0us && events_.back().event.type == ViewerEvent::Type::kInstant) {
-          resume_time_ = now_ + render_time_;
+        if (render_time_ + frame_time_ > 0us && events_.back().event.type == ViewerEvent::Type::kInstant) {
+          resume_time_ = now_ + render_time_ + (frame_time_ * std::ssize(events_.back().event.frames));
           break;
         }
       }
@@ -140,6 +143,7 @@ class PlayoutDriver {
   TimePoint now_{-1s};
   TimePoint resume_time_ = kDistantPast;
   Duration render_time_{};
+  Duration frame_time_{};
   size_t wakeup_count_ = 0;
 };
 

@@ -24,6 +24,21 @@ class SlowRendererTest : public PlayoutTest, public testing::WithParamInterface<
     run_until(get_tick_time(kEndTick + 30));
   }
 
+  // A is 105 ms away, and outranks x and y. The key frames of y follow those of x by 5 ticks.
+  void run_view_with_distant_top_rank(int local_keyframe_interval) {
+    request_view(-50ms, "Axy");
+    describe_stream(-49ms, 'A', {{.is_inter_coded = true}});
+    send_frames("A", {.end_tick = kEndTick + 30, .latency = 105ms, .keyframe_interval = kKeyframeInterval});
+    for (const auto& [letter, tick_offset] : {std::pair('x', GetParam()), std::pair('y', (GetParam() + 5) % 15)}) {
+      describe_stream(-49ms, letter, {{.is_inter_coded = local_keyframe_interval > 1}});
+      send_frames(std::string(1, letter), {.end_tick = kEndTick + 30,
+                                           .latency = 1ms,
+                                           .phase = get_tick_time(tick_offset).time_since_epoch(),
+                                           .keyframe_interval = local_keyframe_interval});
+    }
+    run_until(get_tick_time(kEndTick + 30));
+  }
+
   [[nodiscard]] int64_t count_frames(char letter) const {
     return std::ranges::count_if(get_instants(kFirstCountedTick, kEndTick), [letter](const std::string& letters) {
       return std::ranges::count(letters, letter) > 0;
@@ -53,6 +68,26 @@ TEST_P(SlowRendererTest, PausesOfAFastApplicationSkipNoFrameOfALowerRank) {
   run_view("Ax", kKeyframeInterval);
   const int first_tick = GetParam() == 0 ? keyframe_tick : keyframe_tick - kKeyframeInterval;
   EXPECT_THAT(get_instants(first_tick, kEndTick), testing::Each(testing::HasSubstr("x")));
+}
+
+TEST_P(SlowRendererTest, ASlowDecoderGetsMostFramesOfADistantTopRank) {
+  set_render_time(0ms, 45ms);
+  run_view_with_distant_top_rank(kKeyframeInterval);
+  EXPECT_GE(count_frames('A'), (kEndTick - kFirstCountedTick) * 9 / 10);
+  EXPECT_GE(std::min(count_frames('x'), count_frames('y')), kCountedKeyframeCount);
+}
+
+TEST_P(SlowRendererTest, IntraCodedLowerRanksOfASlowDecoderStayGranted) {
+  set_render_time(0ms, 35ms);
+  run_view_with_distant_top_rank(1);
+  EXPECT_GE(count_frames('A'), (kEndTick - kFirstCountedTick) * 9 / 10);
+  EXPECT_GE(std::min(count_frames('x'), count_frames('y')), 3 * kCountedKeyframeCount);
+}
+
+TEST_P(SlowRendererTest, ADecoderThatKeepsUpLosesNoFrame) {
+  set_render_time(0ms, 22ms);
+  run_view_with_distant_top_rank(kKeyframeInterval);
+  for (const char letter : {'A', 'x', 'y'}) EXPECT_EQ(count_frames(letter), kEndTick - kFirstCountedTick) << letter;
 }
 
 INSTANTIATE_TEST_SUITE_P(KeyframeOffsets, SlowRendererTest, testing::Range(0, kKeyframeInterval));
