@@ -1,6 +1,6 @@
 # Longer routes are taken for a full downlink
 
-Fixed, apart from the first 6 s. Found by an independent tester (a model).
+Fixed. Found by an independent tester (a model).
 
 A site receives 14.4 Mbps from three sites on a downlink of 18 Mbps, and all three paths become 45 ms longer at once. In 6 of 13 runs, one top layer was refused as
 `downlink_full` for 15 to 60 s. That never happened in 7 runs before [the headroom](../downlink-headroom.md). With and without it, the estimate itself fell to 1 to 5 Mbps for 15 s in a
@@ -17,10 +17,14 @@ follows at once. If the arrivals then leave a quarter of the estimate unused, th
 
 With the first part alone, steps of 45 and 80 ms cost intra-coded layers at most 0.1 s of quality in 16 simulated runs. Before, 7 of them lost 1.6 to 2.2 s.
 
-**Still open.** The estimate can fall for the first 4 to 6 s, since a route is recognized only after 3.5 s. With inter-coded layers this load causes real queues, so the
+**The first seconds.** The estimate could still fall for 4 to 6 s, since a route is recognized only after 3.5 s. The arrivals tell sooner: a queue of their own spaces
+them evenly, whereas here the bursts reached 16.3 to 17.2 Mbps around a mean of 15. A lossless interval whose bursts exceed both its mean by 4% and three quarters of the
+estimate now lowers nothing. A first version required bursts within 10% of the estimate, which one interval of seed 1 missed; a bin of 12 ms is too coarse for that.
+
+**Still open.** With inter-coded layers this load causes real queues, so the
 headroom refuses a layer in some runs, also before any step.
 
-**Tests.** `LongerRoutesTest`, and the expected failure `longer_routes_lower_downlink_estimate`.
+**Tests.** `LongerRoutesTest`, and the case `longer_routes_lower_downlink_estimate`.
 
 **Cost.** With this fix and those of the near tunnel, the top layer and the edges' standby, `studio_day` had a `view_quality` of 0.704 instead of 0.703. That is one simulated
 run each, of seed 101 at a fifth of the rate.

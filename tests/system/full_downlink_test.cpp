@@ -75,6 +75,14 @@ TEST_F(FullDownlinkTest, KeyFramesAndRateStepsOfSeveralSendersRarelyOverflowItsQ
   EXPECT_GT(quality, 0.56);
 }
 
+// A known issue: expect no dropped packet once it is fixed.
+TEST_F(FullDownlinkTest, ExpectedFailureSeveralSendersOverflowItsQueue) {
+  start_scenario(kDurationS);
+  simulation_->run_to_end();
+  EXPECT_GT(simulation_->get_network().get_downlink(kSourceCount).get_statistics(kDurationS * 1s).dropped_packet_count,
+            0);
+}
+
 using LongerRoutesTest = SystemTest;
 
 // Three sites send 14.4 Mbps through a downlink of 18 Mbps, and all their routes become 45 ms longer at once.

@@ -119,7 +119,11 @@ void DownlinkEstimator::record_transit_time(TimePoint now, PeerId peer, SiteId s
       BitRate::from_transfer(static_cast<double>(byte_count_ - standing_start_byte_count_), now - standing_start_time_);
   // Arrivals from a queue of their own are even. Faster bursts show that other traffic fills the gaps between them.
   const bool is_shared = is_every_path_late(now) && epoch_peak_rates_.at(1) > rate * (1 + kRateTolerance);
-  if (!is_shared && rate < capacity_ * (1 - kRateTolerance)) {
+  // Without loss, such bursts near the estimate show at once that the line is as fast as before, as on longer routes.
+  const bool is_capacity_confirmed =
+      standing_lost_count_ == 0 &&
+      standing_peak_rate_ > std::max(capacity_ * kBusyUtilization, rate * (1 + kRateTolerance));
+  if (!is_shared && !is_capacity_confirmed && rate < capacity_ * (1 - kRateTolerance)) {
     set_capacity(rate);
     decrease_time_ = now;
     headroom_ = {};
@@ -209,6 +213,8 @@ void DownlinkEstimator::close_bin(TimePoint now) {
       BitRate::from_transfer(std::max(0.0, bin_byte_count - kTypicalPacketSize), now - bin_start_time_);
   // What a late process reads at once inflates one bin, but not two in a row.
   epoch_peak_rates_.front() = std::max(epoch_peak_rates_.front(), std::min(rate, previous_bin_rate_));
+  if (standing_start_time_ < bin_start_time_)
+    standing_peak_rate_ = std::max(standing_peak_rate_, std::min(rate, previous_bin_rate_));
   previous_bin_rate_ = rate;
   bin_start_time_ = now;
   bin_start_byte_count_ = byte_count_;
@@ -256,6 +262,7 @@ void DownlinkEstimator::restart_standing_queue(TimePoint now) {
   standing_start_byte_count_ = byte_count_;
   other_late_count_ = 0;
   standing_lost_count_ = 0;
+  standing_peak_rate_ = {};
 }
 
 }  // namespace viewcast

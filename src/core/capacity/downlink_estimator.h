@@ -99,6 +99,7 @@ class DownlinkEstimator {
   SiteId first_late_site_ = SiteId::kNone;  // Both gateways of one site may be late in the link that they share.
   int other_late_count_ = 0;
   int64_t standing_lost_count_ = 0;
+  BitRate standing_peak_rate_;
 
   DownlinkHeadroom headroom_;
   DownlinkPolicer policer_;

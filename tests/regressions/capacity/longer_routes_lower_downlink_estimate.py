@@ -21,4 +21,4 @@ def check_quality():
     return quality > 0.9, "a quality over 0.9", f"{quality:.2f}"
 
 
-run_case(check_quality, expected_failure="intermittent")
+run_case(check_quality)
