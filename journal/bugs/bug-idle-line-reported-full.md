@@ -20,5 +20,8 @@
 
   The last one costs frames on a line that stays slow, because only frames can test a large bucket. In 12 runs of 50 s
   at 20 or 30 Mbps, the top rank lost 302 frames instead of 93.
-- **Fix.** None yet.
+- **Partial fix.** [A line without frames](bug-long-uplink-dip-blanks-viewer.md) no longer holds its rate. That hardly
+  changes this case, whose time goes to round trips and to increases that fail under the first stream. On 12 simulated
+  seeds, the last of the six streams returned after a mean of 2.2 s instead of 2.0 s without a bucket, and after 5.1 s
+  instead of 5.9 s with one, at worst after 11.5 s.
 - **Test.** `tests/known_issues/cases/idle_line_reported_full.py`, an expected failure.

@@ -55,5 +55,10 @@ TEST_F(UplinkDipTest, ProbesRefuteTheDropBacklogOfALongerDip) {
   EXPECT_LT(gaps_s[gaps_s.size() / 2], 4.2);
 }
 
+// The probes of the idle link overflow the queue during the dip, which must not raise the estimate.
+TEST_F(UplinkDipTest, TheTopRankReturnsSoonAfterALongDip) {
+  EXPECT_LT(measure_gaps_s(15, 4).back(), 2.5);
+}
+
 }  // namespace
 }  // namespace viewcast

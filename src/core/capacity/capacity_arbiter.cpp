@@ -56,7 +56,7 @@ void CapacityArbiter::record_decrease(TimePoint now, BitRate rate) {
 
 BitRate CapacityArbiter::limit_change(TimePoint now, BitRate rate) const {
   if (rate <= model_.rate) return rate;
-  if (has_increase_failed(now) && !history_.is_increase_on_trial(now)) {
+  if (has_increase_failed(now) && !history_.is_increase_on_trial(now) && !is_idle_retry_due(now)) {
     rate = std::min(rate, model_.rate * kRateStepRatio);
   }
   if (now - configured_rate_failure_time_ < kConfiguredRateBackoff) {
@@ -148,8 +148,10 @@ bool CapacityArbiter::apply_burst_fit(TimePoint now, const SearchResult& fit) {
   if (is_increase && model_.burst_time == kMaxBurstTime) {
     // No queue shows even now. Only traffic at a higher rate can tell a larger bucket from a faster line.
     burst_test_end_time_ = std::min(burst_test_end_time_, now + kTrialTime);
-    if (is_burst_unknown) return true;
-    if (has_increase_failed(now)) return now - get_decrease_time() < get_retry_interval(now);
+    if (!is_idle_retry_due(now)) {
+      if (is_burst_unknown) return true;
+      if (has_increase_failed(now)) return now - get_decrease_time() < get_retry_interval(now);
+    }
     if (limit_change(now, fit.capacity) > model_.rate) model_.burst_time = 0us;
     return false;
   }
@@ -175,6 +177,12 @@ Duration CapacityArbiter::get_retry_interval(TimePoint now) const {
   // A link has no configured rate that tells a fault from its normal rate, so the interval grows with the rate's age.
   const Duration rate_age = is_rate_known ? get_decrease_time() - delivery_rate_start_time_ : 0us;
   return std::min(std::max(history_.get_retry_interval(now), rate_age / 2), kMaxLinkRetryInterval);
+}
+
+// Small steps and tests for a token bucket protect the admitted streams. A collapsed line that carries none needs
+// neither, and only the retry interval limits how often its streams are granted in vain.
+bool CapacityArbiter::is_idle_retry_due(TimePoint now) const {
+  return is_idle_ && is_far_below_peak_rate(now) && now - get_decrease_time() >= history_.get_retry_interval(now);
 }
 
 void CapacityArbiter::record_delivery_rate(TimePoint now, BitRate rate, TimePoint drain_time) {
@@ -234,7 +242,8 @@ void CapacityArbiter::record_lossless_backlog(TimePoint now, Duration backlog) {
     // A failed test loses frames of every rank. It is repeated soon only if most of the configured rate is missing.
     const bool is_rate_known =
         model_.rate > configured_rate_ / 2 && (has_increase_failed(now) || model_.rate == configured_rate_);
-    if (now - drop_time_ < (is_rate_known ? kEvidenceLifetime : get_retry_interval(now))) return;
+    if (now - drop_time_ < (is_rate_known ? kEvidenceLifetime : get_retry_interval(now)) && !is_idle_retry_due(now))
+      return;
   } else if (model_.drop_backlog && drop_lease_.is_active(now)) {
     if (backlog < *model_.drop_backlog * 3 / 2) return;
     is_probe_requested_ = true;

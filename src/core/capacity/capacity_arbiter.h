@@ -27,6 +27,8 @@ class CapacityArbiter {
     pacing_limit_ = pacing_limit;
     admission_limit_ = admission_limit;
   }
+  // Whether no frames pass the bottleneck, so that a failed increase loses none.
+  void set_idle(bool is_idle) { is_idle_ = is_idle; }
   // A changed configured_rate discards all earlier evidence.
   void record_configuration(TimePoint now, BitRate configured_rate, BitRate rate_limit);
   void record_prior(BitRate rate);
@@ -109,6 +111,7 @@ class CapacityArbiter {
   }
   // The rate before the decreases of the last minute.
   [[nodiscard]] BitRate get_peak_rate(TimePoint now) const { return history_.get_peak_rate(now, model_.rate); }
+  [[nodiscard]] bool is_far_below_peak_rate(TimePoint now) const { return model_.rate < get_peak_rate(now) / 2; }
   // The uplink's rate if other traffic explains its recent decreases.
   [[nodiscard]] BitRate get_line_rate(TimePoint now) const {
     if (!model_.competing_flow_count && now - get_decrease_time() > kLongWindow) return model_.rate;
@@ -127,6 +130,7 @@ class CapacityArbiter {
   void record_decrease(TimePoint now, BitRate rate);
   [[nodiscard]] BitRate limit_change(TimePoint now, BitRate rate) const;
   [[nodiscard]] Duration get_retry_interval(TimePoint now) const;
+  [[nodiscard]] bool is_idle_retry_due(TimePoint now) const;
   [[nodiscard]] bool is_policer_confirmed() const;
   void claim_rate(TimePoint now, BitRate rate);
   bool apply_burst_fit(TimePoint now, const SearchResult& fit);
@@ -137,6 +141,7 @@ class CapacityArbiter {
   BitRate admission_limit_ = kMaxCapacity;
   BottleneckModel model_;
   bool is_measured_ = false;
+  bool is_idle_ = false;
   BacklogMeter backlog_meter_;
   std::optional<BitRate> committed_rate_;
   TimePoint commit_time_;

@@ -47,6 +47,7 @@ class CapacityController::Implementation {
   }
 
   void run_detectors(TimePoint now, Path& path, const Feedback& feedback, Duration excess_delay) {
+    path.link.arbiter.set_idle(now - path.log.get_frame_send_time() > kIdleTimeout);
     path.overload.examine_path(now, path, uplink_, excess_delay);
     if (feedback.has_downlink_decreased) {
       path.link.drops.withdraw_recent_fits(now, path.link.arbiter);

@@ -352,6 +352,8 @@ void CapacityFitter::enqueue_groups(TimePoint now, const Uplink& uplink, Duratio
 
 void CapacityFitter::start_round(TimePoint now, Uplink& uplink) {
   short_fit_time_ = now;
+  uplink.arbiter.set_idle(std::ranges::all_of(
+      uplink.paths, [now](const Path* path) { return now - path->log.get_frame_send_time() > kIdleTimeout; }));
   detect_remote_drops(now, uplink);
   enqueue_groups(now, uplink, kShortWindow);
   // Only the long window holds two probes.

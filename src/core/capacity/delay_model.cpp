@@ -96,7 +96,11 @@ void SampleWindow::compute_residuals(const UplinkSchedule& uplink, const Bottlen
     };
     for (; sample_index < samples.get_end_index() && samples[sample_index].train_index == train_index; ++sample_index) {
       const DelaySample& sample = samples[sample_index];
-      link_start_time_us -= static_cast<double>(sample.overflow_count) * link_packet_us;
+      const int64_t overflow_count =
+          are_all_losses_overflows_ && sample_index > samples.get_begin_index()
+              ? std::max<int64_t>(sample.lost_count - samples[sample_index - 1].lost_count, 0)
+              : sample.overflow_count;
+      link_start_time_us -= static_cast<double>(overflow_count) * link_packet_us;
       const auto packet_count = static_cast<double>(sample.packet_number - train.first_packet_number + 1);
       const double exit_time_us =
           std::max(get_exit_time_us(packet_count) - link_burst_us, get_entry_time_us(packet_count));

@@ -45,6 +45,8 @@ class SampleWindow {
 
   // Samples beyond the one that fixes each segment's propagation delay.
   [[nodiscard]] size_t get_degrees_of_freedom() const { return degrees_of_freedom_; }
+  // While is_enabled, no lost packet has entered the link's queue. Otherwise that holds only next to a long delay.
+  void set_all_losses_as_overflows(bool is_enabled) { are_all_losses_overflows_ = is_enabled; }
   // Appends one error per segment, in microseconds.
   void append_errors(const UplinkSchedule& uplink, const BottleneckModel& link, std::vector<double>& errors_us) const;
 
@@ -63,6 +65,7 @@ class SampleWindow {
   TransitBound bound_;
   std::vector<Segment> segments_;  // Newest first.
   size_t degrees_of_freedom_ = 0;
+  bool are_all_losses_overflows_ = false;
   mutable std::vector<double> residuals_us_;
   mutable std::vector<double> sorted_residuals_us_;
 };

@@ -68,6 +68,14 @@ void LinkFit::search_capacity(TimePoint now, const UplinkSchedule& schedule) {
   };
   result_ = viewcast::search_capacity(compute_least_errors, get_degrees_of_freedom(), arbiter.get_model(),
                                       is_congested_ ? SearchDirection::kDown : SearchDirection::kBoth);
+  // Probes overflow the short queue of a link that has become slow, and the dropped packets delay no later ones. That
+  // resembles spare capacity, so an increase must also hold if every loss was an overflow.
+  if (result_.capacity > arbiter.get_rate() && lost_count_ > 0 && arbiter.is_far_below_peak_rate(now)) {
+    window_.set_all_losses_as_overflows(true);
+    result_ = viewcast::search_capacity(compute_least_errors, get_degrees_of_freedom(), arbiter.get_model(),
+                                        SearchDirection::kUp);
+    window_.set_all_losses_as_overflows(false);
+  }
   has_searched_ = true;
   if (window_length_ < kLongWindow) path_->fits.record_search(now, result_.noise_us);
   filter_result(result_, arbiter.get_model(), arbiter.is_measured() ? window_length_ : kLongWindow);
