@@ -16,6 +16,9 @@
 
   The design review proposed a trial rate for sustained padding. It was not built: the traces showed that the probes
   already measure the recovered line, and that only these two causes kept the estimate low.
+- **A third cause,** which `ShaperRecoveryTest` hit with the new timing. A last hop's window of 0.9 s must hold two probes
+  to confirm an increase. The one requested probe could follow each periodic one by 0.8 s, so that the increase stayed
+  suspected for over 35 s. Such a line now gets two requested probes.
 - **Result,** simulated: the top rank's longest gap after the recovery, as the mean and the maximum of seeds 1 to 12,
   which also guided the rules. The uplink falls to 3 Mbps under two streams of 3.6 Mbps, 40 ms away.
 

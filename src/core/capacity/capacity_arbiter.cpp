@@ -113,8 +113,10 @@ bool CapacityArbiter::record_delay_fit(TimePoint now, const SearchResult& fit, T
   const bool is_new_suspicion = is_large && now - evidence_time_ > kLongWindow;
   if (is_accepted || is_new_suspicion) discard_evidence(start_time);
   // No window holds two periodic probes, so only a requested probe can confirm what one of them suggests.
+  // The periodic probe may leave the window before that one is reported, so a collapsed line gets a pair.
   if (is_new_suspicion && fit.capacity > model_.rate) {
-    inconclusive_probe_count_ = std::min(inconclusive_probe_count_, kMaxInconclusiveProbes - 1);
+    const int probe_count = is_far_below_peak_rate(now) ? 2 : 1;
+    inconclusive_probe_count_ = std::min(inconclusive_probe_count_, kMaxInconclusiveProbes - probe_count);
   }
   const BitRate old_rate = model_.rate;
   if (is_accepted) {
