@@ -2,7 +2,7 @@
 
 - **Found by:** A developer, as the remainder of [the wait at closing](bug-closed-publisher-loses-first-message.md).
 - **Symptom:** A script published a cue to a gateway that did not answer, closed its client and exited with 0. So did `audio send` with a live
-  input. A Python script that never closed its client lost its cue even with a running gateway.
+  input. A Python script that never closed its client did not wait for a gateway at all.
 - **Cause:** `viewcast_track_client_destroy` returns nothing, and Python does not call it at exit.
 - **Fix:** `viewcast_track_client_flush` waits up to 3 s, and fails if no gateway has acknowledged a packet that names the last sequence number.
   Python's `close`, C#'s `Dispose` and `audio send` call it. Python also calls it for a client that is collected or still open at exit.

@@ -153,6 +153,11 @@ bool DataPublishers::acknowledge_duplicate(TimePoint now, PeerId peer, const Dat
   return true;
 }
 
+void DataPublishers::acknowledge_packet(PeerId peer, const DataPacket& packet) {
+  DataReceipt& receipt = publishers_.at(peer).receipt;
+  if (!receipt.has_number(packet.packet_number)) receipt.record_number(packet.packet_number);
+}
+
 bool DataPublishers::accept_packet(TimePoint now, PeerId peer, const DataPacket& packet) {
   const auto entry = publishers_.find(peer);
   if (entry == publishers_.end()) return false;

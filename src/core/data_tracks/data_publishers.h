@@ -32,6 +32,8 @@ class DataPublishers {
   bool acknowledge_duplicate(TimePoint now, PeerId peer, const DataPacket& packet);
   // Whether the packet is of the peer's own admitted track, and within its rate. It must not be a duplicate.
   bool accept_packet(TimePoint now, PeerId peer, const DataPacket& packet);
+  // Adds the packet to the receipt of the next grant. `peer` must have declared a track.
+  void acknowledge_packet(PeerId peer, const DataPacket& packet);
   void record_sibling_packet(const DataPacket& packet);
   // The newest session of that epoch's publisher, or PeerId::kNone.
   [[nodiscard]] PeerId find_peer(const DataTrackId& track, uint32_t epoch) const;

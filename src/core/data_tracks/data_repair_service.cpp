@@ -161,13 +161,23 @@ void DataRepairService::receive_repair(TimePoint now, PeerId peer, ByteSpan byte
   }
   if (std::optional<DataPacket>& packet = repair->packet) {
     context_.access->import_packet(peer, *packet);
-    if (packet->capture_time <= now) cache_packet(now, *packet);
+    if (packet->capture_time <= now) {
+      cache_packet(now, *packet);
+      if (track.site == context_.site && kind != PeerKind::kSibling) record_publisher_repair(now, peer, *packet);
+    }
   }
   if (std::optional<DataGap>& gap = repair->gap) {
     cache_.trim_gap(*gap);
     if (kind == PeerKind::kSibling) apply_summary(now, *gap, is_outside(repair->return_path.back()));
   }
   for (DataRepair& copy : merger_.distribute_repair(std::move(*repair))) return_repair(now, std::move(copy));
+}
+
+void DataRepairService::record_publisher_repair(TimePoint now, PeerId publisher, const DataPacket& packet) {
+  const DataSummary* summary = epochs_.find_summary(packet.track, packet.epoch);
+  if (summary != nullptr && packet.sequence > summary->get_last_sequence()) epochs_.record_packet(now, packet);
+  // The publisher must still resend a timely packet, which live subscribers need too.
+  if (now > packet.capture_time + context_.config.deadline) publishers_.acknowledge_packet(publisher, packet);
 }
 
 void DataRepairService::return_repair(TimePoint now, DataRepair repair) {

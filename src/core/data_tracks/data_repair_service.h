@@ -20,8 +20,8 @@ namespace viewcast {
 
 class DataRepairService {
  public:
-  DataRepairService(GatewayContext& context, const NeighborTable& neighbors, const DataPublishers& publishers,
-                    PageTracks& page_tracks, const DataEpochTable& epochs, const DataRouter& router,
+  DataRepairService(GatewayContext& context, const NeighborTable& neighbors, DataPublishers& publishers,
+                    PageTracks& page_tracks, DataEpochTable& epochs, const DataRouter& router,
                     const DataRouter& ended_router, DataSender& sender)
       : context_(context),
         neighbors_(neighbors),
@@ -52,14 +52,16 @@ class DataRepairService {
   void answer_without_publisher(TimePoint now, DataRepairRequest request);
   // Adds what this gateway knows to an answer that was made without the publisher.
   void apply_summary(TimePoint now, DataGap& gap, bool is_outside) const;
+  // The packet may be the only evidence of its message here, and the publisher may exit once it is acknowledged.
+  void record_publisher_repair(TimePoint now, PeerId publisher, const DataPacket& packet);
   // Sends `repair` to the last peer of its return path.
   void return_repair(TimePoint now, DataRepair repair);
 
   GatewayContext& context_;
   const NeighborTable& neighbors_;
-  const DataPublishers& publishers_;
+  DataPublishers& publishers_;
   PageTracks& page_tracks_;
-  const DataEpochTable& epochs_;
+  DataEpochTable& epochs_;
   const DataRouter& router_;
   const DataRouter& ended_router_;
   DataSender& sender_;

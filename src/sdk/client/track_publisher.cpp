@@ -78,7 +78,8 @@ void TrackPublisher::receive_grant(PeerId gateway, ByteSpan value) {
   });
   // The receipt's highest number is never in a gap.
   const auto announcement_end = pending_announcements_.lower_bound(receipt.next_number);
-  if (announcement_end != pending_announcements_.begin()) announced_sequence_ = std::prev(announcement_end)->second;
+  if (announcement_end != pending_announcements_.begin())
+    announced_sequence_ = std::max(announced_sequence_, std::prev(announcement_end)->second);
   pending_announcements_.erase(pending_announcements_.begin(), announcement_end);
   gateways_[gateway].grant = std::move(*grant);
 }
@@ -91,13 +92,23 @@ void TrackPublisher::receive_repair_request(TimePoint now, PeerId gateway, ByteS
       apply_air_state(*packet);
       // A message that was published without a gateway has no stamp yet.
       if (packet->site_stamp.clock_id == 0) stamp_packet(now, *packet);
-      undelivered_packets_.erase(packet->packet_number);
+      if (const auto entry = undelivered_packets_.find(packet->packet_number); entry != undelivered_packets_.end()) {
+        entry->second.is_sent = entry->second.is_requested = true;
+        record_announcement(*packet);
+      }
       // The history keeps the rest of a backlog that is being fetched.
       const auto next_packet = undelivered_packets_.upper_bound(packet->packet_number);
       if (next_packet != undelivered_packets_.end()) next_packet->second.expiry_time = now + kDataLogDuration;
     }
     transport_.send_event(now, gateway, Topic::kDataRepair, encode_message(repair), /*is_redundant=*/false);
   }
+}
+
+void TrackPublisher::record_announcement(const DataPacket& packet) {
+  const std::optional<IdleReportPayload> report = parse_idle_report(packet);
+  pending_announcements_[packet.packet_number] = report ? report->last_sequence : packet.sequence;
+  if (pending_announcements_.size() > kMaxAnnouncementCount)
+    pending_announcements_.erase(pending_announcements_.begin());
 }
 
 void TrackPublisher::apply_air_state(DataPacket& packet) const {
@@ -182,7 +193,9 @@ void TrackPublisher::remove_expired_packets(TimePoint now) {
 
 uint64_t TrackPublisher::count_undelivered_messages() const {
   std::set<uint64_t> sequences;
-  for (const UndeliveredPacket& packet : std::views::values(undelivered_packets_)) sequences.insert(packet.sequence);
+  for (const UndeliveredPacket& packet : std::views::values(undelivered_packets_)) {
+    if (!packet.is_requested) sequences.insert(packet.sequence);
+  }
   return sequences.size();
 }
 
@@ -236,10 +249,7 @@ TimePoint TrackPublisher::send_new_packets(TimePoint now) {
     stamp_packet(now, packet);
     if (const auto entry = undelivered_packets_.find(packet.packet_number); entry != undelivered_packets_.end())
       entry->second.is_sent = true;
-    const std::optional<IdleReportPayload> report = parse_idle_report(packet);
-    pending_announcements_[packet.packet_number] = report ? report->last_sequence : packet.sequence;
-    if (pending_announcements_.size() > kMaxAnnouncementCount)
-      pending_announcements_.erase(pending_announcements_.begin());
+    record_announcement(packet);
     const SentPacket& sent =
         sent_packets_[packet.packet_number] = {packet.capture_time, packet.sequence, encode_message(packet)};
     for (auto& [peer, gateway] : gateways_) {

@@ -46,9 +46,10 @@ class TrackPublisher {
   // Of the messages that the history keeps, those that an exit would lose: a gateway has neither acknowledged
   // them nor requested them for a reliable subscriber.
   [[nodiscard]] uint64_t count_undelivered_messages() const;
-  // When the newest of those messages was published, or kDistantPast.
+  // These two also count a requested message until a gateway acknowledges its repair.
+  // When the newest undelivered message was published, or kDistantPast.
   [[nodiscard]] TimePoint get_last_undelivered_time() const;
-  // Whether one of those messages has a sequence number from first_sequence to last_sequence.
+  // Whether an undelivered message has a sequence number from first_sequence to last_sequence.
   [[nodiscard]] bool has_undelivered_message(uint64_t first_sequence, uint64_t last_sequence) const;
   [[nodiscard]] uint32_t get_epoch() const { return publication_.epoch; }
   [[nodiscard]] uint64_t get_last_sequence() const { return last_sequence_; }
@@ -74,6 +75,7 @@ class TrackPublisher {
     TimePoint publish_time;
     TimePoint expiry_time;
     bool is_sent = false;
+    bool is_requested = false;  // It was sent as a repair, which may have been lost.
   };
 
   // Returns false, and charges nothing, if the message is neither within the track's rate nor within the repairs'.
@@ -81,6 +83,7 @@ class TrackPublisher {
   void apply_air_state(DataPacket& packet) const;
   void stamp_packet(TimePoint now, DataPacket& packet) const;
   void remove_expired_packets(TimePoint now);
+  void record_announcement(const DataPacket& packet);
   // These three return the time of their next call.
   TimePoint queue_idle_report(TimePoint now);
   TimePoint send_new_packets(TimePoint now);

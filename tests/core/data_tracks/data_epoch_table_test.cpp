@@ -78,6 +78,23 @@ TEST_F(DataEpochTableTest, AnEpochThatASiblingHasJustEndedPrecedesItsKnownSucces
   EXPECT_THAT(list_epochs(), ElementsAre(2, 1));
 }
 
+TEST_F(DataEpochTableTest, AMessageThatArrivesOnlyAsARepairIsAcknowledgedAndListed) {
+  ScriptedPeer& publisher = start_publisher(*active_, 1);
+  const DataPacket packet{.track = make_data_track_id("site0", "cues"),
+                          .epoch = 1,
+                          .packet_number = 9,
+                          .sequence = 7,
+                          .capture_time = publisher.get_time() - 1s};
+  publisher.transport.send_event(publisher.get_time(), publisher.gateway, Topic::kDataRepair,
+                                 encode_message(DataRepair{.return_path = {PeerId::kNone}, .packet = packet}));
+  network_.run_for(300ms);
+  EXPECT_TRUE(publisher.find_message<DataGrant>(Topic::kDataGrant).value().receipt.has_number(9));
+  network_.kill_node(publisher);
+  network_.run_for(4s);
+  const DataCatalog catalog = viewer_->find_message<DataCatalog>(Topic::kDataCatalog).value();
+  EXPECT_EQ(catalog.ended_routes.at(0).ended_epochs.at(0).last_sequence, 7);
+}
+
 DataEpochRecord make_record(TimePoint time) {
   return {.epoch = {{"site0", "cues", "", 64'000, 10, 1}, 5}, .last_capture_time = time, .activity_time = time};
 }

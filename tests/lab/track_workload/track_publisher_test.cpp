@@ -56,6 +56,9 @@ TEST(TrackPublisherTest, CountsTheMessagesThatNoGatewayHasAcknowledged) {
   publisher.receive_repair_request(peer.get_time(), peer.gateway, encode_message(request));
   EXPECT_EQ(publisher.count_undelivered_messages(), 0);
 
+  // A repair may be lost, so an exit waits for its receipt.
+  EXPECT_TRUE(publisher.has_undelivered_message(3, 3));
+
   // A receipt also counts after the deadline.
   publish_message(10);
   network.run_for(1s);
@@ -64,6 +67,7 @@ TEST(TrackPublisherTest, CountsTheMessagesThatNoGatewayHasAcknowledged) {
   publisher.receive_grant(peer.gateway, encode_message(DataGrant{.deadline = 300ms, .receipt = {.next_number = 99}}));
   EXPECT_EQ(publisher.count_undelivered_messages(), 0);
   EXPECT_EQ(publisher.get_announced_sequence(), 4);
+  EXPECT_FALSE(publisher.has_undelivered_message(1, 4));
 
   // The rest of a backlog stays undelivered while it is being fetched.
   for (int index = 0; index < 2; ++index)
