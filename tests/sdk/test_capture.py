@@ -180,6 +180,19 @@ class SourceTest(unittest.TestCase):
             self.assertEqual("moves in 4 of the 12 images" in result.stderr, moving_count > 0, result.stderr)
             self.assertEqual("warning" in result.stderr, moving_count > 0, result.stderr)
 
+    def test_an_object_of_a_persons_size_is_learned_only_with_no_persons(self):
+        # The object is 1.5 m from the camera, 1.1 m high and 0.3 m wide.
+        row = DEPTHS[: 2 * 27] + (1500).to_bytes(2, "little") * 10 + DEPTHS[: 2 * 27]
+        path = self.studio.directory / "object.raw"
+        path.write_bytes(format_frame().replace(DEPTHS, DEPTHS[: 2 * 64 * 4] + row * 44))
+        write_image_directory(path, self.studio.directory / "object")
+        self.studio.write_rig('directory = "object"')
+        for options, expected in (([], True), (["--no-persons"], False)):
+            result = run_program(EXECUTABLE, "capture", "rig.toml", "--learn-room", *options, cwd=self.studio.directory)
+            self.assertEqual("a person seems to stay 1.5 m from the camera" in result.stderr, expected, result.stderr)
+            room = (self.studio.directory / "rooms/camera-0.rgbd").read_bytes()
+            self.assertEqual(row not in room, expected)
+
     def test_a_room_is_learned_from_a_fifo_whose_writer_ends_early(self):
         os.mkfifo(self.studio.directory / "frames")
         self.studio.write_rig('pipe = "frames"')

@@ -13,7 +13,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr viewcast_pose kUncalibratedPose{.orientation = {0, 0, 0, 1}, .position = {0, 1, 2.5F}};
 constexpr Duration kLastFrameSendTime = 300ms;
 
 // A single camera works without a calibration. Its floor is then unknown, so it has no default volume.

@@ -12,6 +12,7 @@ namespace viewcast::capture {
 
 inline constexpr size_t kMaxCameraCount = 64;
 inline constexpr viewcast_rgbd_extractor_options kDefaultVolume{{-3, 0, -3}, {3, 3.5F, 3}};
+inline constexpr viewcast_pose kUncalibratedPose{.orientation = {0, 0, 0, 1}, .position = {0, 1, 2.5F}};
 
 struct DirectorySource {
   DirectoryOptions options;

@@ -8,9 +8,9 @@
 #include "platform/log/log.h"
 #include "tools/capture/frame_sampler.h"
 #include "tools/capture/live_source.h"
+#include "tools/capture/person_remover.h"
 #include "tools/capture/task_group.h"
 #include "tools/marker_calibration/camera_view.h"
-#include "viewcast/rgbd.hpp"
 
 namespace viewcast::capture {
 namespace {
@@ -79,29 +79,43 @@ std::vector<Frames> record_frames(const RigFile& rig, Duration min_interval, siz
 
 // Counts the images in which the room that is learned from all of them leaves a foreground.
 size_t count_occupied_images(const Frames& frames) {
-  rgbd::Extractor extractor;
-  for (const DepthFrame& frame : frames) extractor.learn_background(frame.make_depth_image());
-  const viewcast_rgbd_camera camera = frames[0].sensor.depth.make_camera({.orientation = {0, 0, 0, 1}});
-  return std::ranges::count_if(frames, [&](const DepthFrame& frame) {
-    const viewcast_rgbd_image foreground = extractor.extract_foreground(camera, frame.make_depth_image());
-    return std::ranges::max(std::span(static_cast<const uint16_t*>(foreground.depths), frame.depths.size())) != 0;
-  });
+  return std::ranges::count_if(extract_moving_depths(frames),
+                               [](const std::vector<uint16_t>& depths) { return std::ranges::max(depths) != 0; });
+}
+
+void remove_and_report_persons(const RigFile& rig, const RigCamera& camera, const viewcast_pose& pose, Frames& frames) {
+  for (const RemovedPerson& person : remove_persons(frames, pose, rig.volume.value_or(kDefaultVolume))) {
+    write_log_line(
+        "{}: warning: a person seems to stay {:.1f} m from the camera, around pixel ({}, {}), with a visible height of "
+        "{:.1f} m. That shape is not learned, and will be published. Learn the room again without the person, or "
+        "with --no-persons if it is an object",
+        camera.name, person.distance_meters, person.column, person.row, person.height_meters);
+  }
 }
 
 }  // namespace
 
-void learn_rooms(const RigFile& rig) {
-  const std::vector<Frames> recordings = record_frames(rig, kRoomFrameInterval, 0);
-  for (size_t index = 0; index < rig.cameras.size(); ++index) {
-    const std::filesystem::path path = rig.get_room_path(rig.cameras[index].index);
-    store_frames(path, recordings[index]);
-    fmt::print("{}: stored {} images of the room in {}\n", rig.cameras[index].name, recordings[index].size(),
-               path.string());
-    if (const size_t count = count_occupied_images(recordings[index]); count > 0) {
+void learn_rooms(const RigFile& rig, bool may_have_persons) {
+  std::map<int, CameraCalibration> calibrations;
+  if (may_have_persons && std::filesystem::exists(rig.cameras_file)) calibrations = load_calibrations(rig.cameras_file);
+  std::vector<Frames> recordings = record_frames(rig, kRoomFrameInterval, 0);
+  for (size_t index = 0; const RigCamera& camera : rig.cameras) {
+    Frames& frames = recordings[index++];
+    const size_t occupied_count = count_occupied_images(frames);
+    if (may_have_persons) {
+      const auto calibration = calibrations.find(camera.index);
+      remove_and_report_persons(rig, camera,
+                                calibration == calibrations.end() ? kUncalibratedPose : calibration->second.pose, frames);
+    }
+    const std::filesystem::path path = rig.get_room_path(camera.index);
+    store_frames(path, frames);
+    fmt::print("{}: stored {} images of the room in {}\n", camera.name, frames.size(), path.string());
+    if (occupied_count > 0) {
       write_log_line(
-          "{}: warning: somebody or something moves in {} of the {} images. Whoever stayed in one place is now part of "
-          "the room, and will be cut out; if so, learn the empty room, or delete {} and use only the capture volume",
-          rig.cameras[index].name, count, recordings[index].size(), path.string());
+          "{}: warning: somebody or something moves in {} of the {} images. Whoever stayed in one place, and is not "
+          "reported above, is now part of the room and will be cut out; if so, learn the empty room, or delete {} and "
+          "use only the capture volume",
+          camera.name, occupied_count, frames.size(), path.string());
     }
   }
 }

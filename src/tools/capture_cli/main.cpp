@@ -12,6 +12,7 @@ namespace {
 struct Arguments {
   std::filesystem::path file;
   bool learns_room = false;
+  bool has_no_persons = false;
   double max_residual_mm = 30;
 };
 
@@ -24,10 +25,16 @@ void add_commands(CLI::App& application) {
   };
 
   CLI::App* capture = add_rig_command(application, "capture", "Publish the dancers that depth cameras see");
-  capture->add_flag("--learn-room", arguments->learns_room, "Store what the cameras see of the empty room, and exit");
+  CLI::Option* learn_room = capture->add_flag("--learn-room", arguments->learns_room, "Store what the cameras see of the empty room, and exit");
+  capture->add_flag("--no-persons", arguments->has_no_persons, "Nobody is in view, so also learn objects of a person's size")->needs(learn_room);
   capture->callback([arguments] {
     close_clients_at_stop_signals();
-    (arguments->learns_room ? learn_rooms : capture_rig)(load_rig_file(arguments->file));
+    const RigFile rig = load_rig_file(arguments->file);
+    if (arguments->learns_room) {
+      learn_rooms(rig, !arguments->has_no_persons);
+    } else {
+      capture_rig(rig);
+    }
   });
 
   CLI::App* calibration = application.add_subcommand("calibration", "Calibrate cameras")->require_subcommand(1);

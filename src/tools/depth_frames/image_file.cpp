@@ -4,6 +4,7 @@
 
 extern "C" {
 #include <libavutil/imgutils.h>
+#include <libavutil/intreadwrite.h>
 #include <libavutil/pixdesc.h>
 #include <libswscale/swscale.h>
 }
@@ -28,7 +29,25 @@ constexpr std::pair<std::string_view, AVCodecID> kSignatures[] = {
 
 using Frame = media::Handle<AVFrame, av_frame_free>;
 
-Frame decode_image(const fs::path& path, std::string_view content) {
+// FFmpeg refuses a PNG file for damage in its colour profile or other metadata, none of which affects the samples that
+// are read here. So only the critical chunks stay, whose type starts with a capital letter.
+std::string remove_ancillary_png_chunks(std::string_view content) {
+  constexpr size_t kSignatureSize = 8;
+  constexpr size_t kChunkOverhead = 12;  // The length and the type before the data, and the checksum after it.
+  std::string result(content.substr(0, kSignatureSize));
+  content.remove_prefix(result.size());
+  while (content.size() >= kChunkOverhead) {
+    const size_t size = kChunkOverhead + AV_RB32(content.data());
+    if (size > content.size()) break;
+    if (content[4] < 'a' || content[4] > 'z') result += content.substr(0, size);
+    content.remove_prefix(size);
+  }
+  return result.append(content);
+}
+
+Frame decode_image(const fs::path& path, std::string_view file_content) {
+  const std::string content =
+      file_content.starts_with(kPngSignature) ? remove_ancillary_png_chunks(file_content) : std::string(file_content);
   const auto* format =
       std::ranges::find_if(kSignatures, [&](const auto& entry) { return content.starts_with(entry.first); });
   if (format == std::end(kSignatures))

@@ -42,10 +42,25 @@ nlohmann::json load_intrinsics(const fs::path& path) {
   return {{"intrinsic_matrix", numbers}};
 }
 
-// The tolerances are shares of the size. An Azure Kinect's principal point is up to a tenth below the centre.
-bool is_near_center(const Eigen::Vector2f& principal_point, const Eigen::Array2i& size) {
-  const Eigen::Array2f tolerance = size.cast<float>() * Eigen::Array2f(0.07F, 0.12F) + 1;
+// The tolerances are shares of the size.
+bool is_near_center(const Eigen::Vector2f& principal_point, const Eigen::Array2i& size, float x_tolerance,
+                    float y_tolerance) {
+  const Eigen::Array2f tolerance = size.cast<float>() * Eigen::Array2f(x_tolerance, y_tolerance) + 1;
   return ((principal_point.array() - size.cast<float>() / 2).abs() <= tolerance).all();
+}
+
+// An Azure Kinect's principal point is up to a tenth below the centre, which is more than some resolutions differ by.
+// So one that is off the centre fits only if it is not at the centre of another of the sensors' common resolutions.
+bool fits_image_size(const Eigen::Vector2f& principal_point, const Eigen::Array2i& size) {
+  constexpr std::pair<int, int> kCommonSizes[] = {
+      {320, 180}, {320, 200},  {320, 240},  {320, 288},  {424, 240},   {480, 270},   {512, 424},  {640, 360}, {640, 400},
+      {640, 480}, {640, 576},  {848, 480},  {960, 540},  {1024, 768},  {1280, 720},  {1280, 800}, {1280, 960},
+      {1280, 1024}, {1920, 1080}, {1920, 1200}, {1920, 1440}};
+  if (is_near_center(principal_point, size, 0.035F, 0.035F)) return true;
+  return is_near_center(principal_point, size, 0.07F, 0.12F) && std::ranges::none_of(kCommonSizes, [&](const auto& other) {
+           const Eigen::Array2i other_size(other.first, other.second);
+           return is_near_center(principal_point, other_size, 0.02F, 0.02F);
+         });
 }
 
 // The size of the image to which the file's lens belongs. It is 0 by 0 if the lens fits neither image.
@@ -58,8 +73,8 @@ Eigen::Array2i find_lens_size(const JsonField& object, const Lens& lens, const I
   const std::optional<int> width = find_side("width");
   const std::optional<int> height = find_side("height");
   if (width || height) return {width.value_or(format.depth_size.x()), height.value_or(format.depth_size.y())};
-  if (is_near_center(lens.principal_point, format.depth_size)) return format.depth_size;
-  if (format.color_size && is_near_center(lens.principal_point, *format.color_size)) return *format.color_size;
+  if (fits_image_size(lens.principal_point, format.depth_size)) return format.depth_size;
+  if (format.color_size && fits_image_size(lens.principal_point, *format.color_size)) return *format.color_size;
   return {0, 0};
 }
 

@@ -109,6 +109,14 @@ TEST_P(ForegroundTest, KeepsAFootOnlyIfItBelongsToALeg) {
   EXPECT_EQ(measure_kept_share(extractor_, {kFoot}), 0);
 }
 
+// A known issue: expect a share above 0.5 once it is fixed.
+TEST_P(ForegroundTest, ExpectedFailureRemovesAFootWhoseAnkleIsHidden) {
+  constexpr Block kSidewaysFoot{110, 140, 3, 3.1F, 0.045F};
+  constexpr Block kOtherDancer{104, 118, 2, 2.1F, 1.5F};
+  EXPECT_GT(measure_kept_share(extractor_, {kLeg, kSidewaysFoot}), 0.5);
+  EXPECT_EQ(measure_kept_share(extractor_, {kLeg, kOtherDancer, kSidewaysFoot}), 0);
+}
+
 TEST_P(ForegroundTest, RemovesFlyingPixelsButKeepsAThinObject) {
   EXPECT_EQ(measure_kept_share(extractor_, {{90, 110, 2, 2.1F, 1.5F}, {110, 111, 2.2F, 2.2F, 1.5F}}), 0);
   EXPECT_GT(measure_kept_share(extractor_, {{110, 111, 2.2F, 2.2F, 1.5F}}), 0.96);

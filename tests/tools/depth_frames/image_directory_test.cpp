@@ -225,18 +225,36 @@ TEST_F(ImageDirectoryTest, ScalesTheLensOfRegisteredColorsAndRefusesThatOfAnothe
   EXPECT_EQ(ImageDirectory(options_).load_frame(0).sensor.depth.principal_point.x(), 10);
 }
 
-// A known issue: expect an error once it is fixed.
-TEST_F(ImageDirectoryTest, ExpectedFailureAcceptsTheLensOfASimilarResolution) {
-  add_file("depth.png", make_depth_png(1, 16, 1280, 720));
-  add_file("intrinsics.txt", "640 0 640\n0 640 400\n0 0 1");
-  EXPECT_EQ(ImageDirectory(options_).load_frame(0).sensor.depth.principal_point.y(), 400);
+TEST_F(ImageDirectoryTest, RefusesTheLensOfASimilarResolutionButNotOneThatIsOffTheCenter) {
+  using Case = std::tuple<uint32_t, uint32_t, float, float>;  // The image's size, and the principal point.
+  const auto add_case = [&](const Case& entry) {
+    const auto [width, height, x, y] = entry;
+    add_file("depth.png", make_depth_png(1, 16, width, height));
+    add_file("intrinsics.txt", fmt::format("640 0 {}\n0 640 {}\n0 0 1", x, y));
+  };
+  for (const Case& entry : {Case(1280, 720, 640, 400), Case(1280, 720, 646, 391), Case(1280, 800, 637, 366),
+                            Case(640, 480, 318, 202), Case(640, 400, 320, 180), Case(480, 270, 212, 120)}) {
+    add_case(entry);
+    expect_error("another resolution");
+  }
+  for (const Case& entry : {Case(640, 576, 322, 337), Case(320, 288, 161, 168), Case(640, 480, 318.6, 255.3),
+                            Case(640, 480, 339, 267), Case(512, 424, 255.8, 199), Case(1280, 720, 655, 380)}) {
+    add_case(entry);
+    EXPECT_THAT(list_frames(), testing::SizeIs(1));
+  }
 }
 
-// A known issue: expect the depths once it is fixed.
-TEST_F(ImageDirectoryTest, ExpectedFailureRefusesAPngFileWithADamagedColorProfile) {
+TEST_F(ImageDirectoryTest, IgnoresTheDamagedMetadataOfAPngFileButNotItsDamagedPixels) {
   add_file("intrinsics.json", kIntrinsics);
-  add_file("depth.png", make_depth_png(1).insert(33, "\0\0\0\7iCCPa\0\0junkcrc."s));
-  expect_error("the image is damaged");
+  for (const std::string& chunk : {"\0\0\0\7iCCPa\0\0junkcrc."s, "\0\0\0\1cHRMacrc."s, "\0\0\0\1pHYsacrc."s}) {
+    std::string content = make_depth_png(1).insert(33, chunk);
+    add_file("depth.png", content);
+    EXPECT_THAT(list_frames(), ElementsAre(std::pair(1, 0))) << chunk;
+    add_file("depth.png", content.substr(0, content.find("IDAT") + 8));
+    expect_error("the image is damaged");
+    add_file("depth.png", content.replace(content.find("IDAT"), 1, "i"));
+    expect_error("the image is damaged");
+  }
 }
 
 TEST_F(ImageDirectoryTest, TellsARenderersFarPlaneFromMillimetersAndIgnoresAPreview) {

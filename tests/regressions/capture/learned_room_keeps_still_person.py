@@ -1,7 +1,6 @@
 """A dancer stands still during `--learn-room`, leaves, and returns to the same position.
 
-Expected: she is published after her return, since the camera has seen the room behind her. In the control, the room is
-learned without her.
+Expected: she is published after her return. In the control, the room is learned without her.
 """
 
 import json
@@ -42,4 +41,4 @@ def check_points():
     return point_count > 500, "over 500 points", f"at most {point_count} points"
 
 
-run_case(check_points, expected_failure="deterministic")
+run_case(check_points)
