@@ -2,8 +2,8 @@
 openssl and certbot give it.
 
 Expected (viewcast-install-bundle(8)): the installer refuses the bundle, also with --restart, and the gateway keeps
-running. A user namespace has one user, so the mocks of systemctl and runuser drop root's capabilities, and the key has
-the mode 0040. The control's has 0640.
+running with its file unchanged, in which `air off` finds the listener. A user namespace has one user, so the mocks of
+systemctl and runuser drop root's capabilities, and the key has the mode 0040. The control's has 0640.
 """
 
 import os
@@ -56,11 +56,12 @@ def check_running_gateway():
     for command in ("installer", "installer --restart"):
         result = install_bundle("nyc", command, check=False)
         is_running = is_gateway_running()
-        is_expected = is_running and (result.returncode == 0) == IS_CONTROL
+        has_tls = "tls_key" in Path("etc/gateway.toml").read_text()
+        is_expected = is_running and (result.returncode == 0) == has_tls == IS_CONTROL
         if not is_expected:
             break
-    actual = f"is_running={is_running} after exit code {result.returncode} of {command}: {result.stderr}"
-    return is_expected, "a running gateway", actual
+    actual = f"{is_running=}, {has_tls=} after exit code {result.returncode} of {command}: {result.stderr}"
+    return is_expected, "a running gateway with its own file", actual
 
 
 run_case(check_running_gateway)
