@@ -20,7 +20,13 @@ bool TokenBucket::take_token(TimePoint now) {
 }
 
 AccessPolicy::AccessPolicy(AccessConfig config) : config_(std::move(config)) {
-  config_.host_names.insert({"localhost", "127.0.0.1", "[::1]"});
+  const std::set<std::string> loopback_names{"localhost", "127.0.0.1", "[::1]"};
+  config_.host_names.insert(loopback_names.begin(), loopback_names.end());
+  // A browser on this machine may have opened a sibling's page under any of these names.
+  for (const Origin& origin : std::vector(config_.origins)) {
+    if (!loopback_names.contains(origin.host_name)) continue;
+    for (const std::string& name : loopback_names) config_.origins.push_back({origin.is_secure, name, origin.port});
+  }
 }
 
 std::optional<HttpResponse> AccessPolicy::check_request(TimePoint now, const HttpRequest& request,

@@ -677,5 +677,16 @@ TEST_F(HttpServerTest, LoadsOnlyAssetsOfKnownTypes) {
               testing::ElementsAre(Key("/"), Key("/dashboard"), Key("/dashboard.html"), Key("/index.html")));
 }
 
+TEST(AccessPolicy, ALoopbackOriginHasEveryLoopbackNameButNoOtherPortOrScheme) {
+  AccessPolicy policy({.origins = {*parse_origin("http://127.0.0.1:7480"), *parse_origin("http://app.test:7000")}});
+  const auto is_accepted = [&](const char* origin) {
+    return !policy.check_request({}, {.host = "127.0.0.1:7481", .origin = origin}, false);
+  };
+  for (const char* origin : {"http://127.0.0.1:7480", "http://localhost:7480", "http://[::1]:7480"})
+    EXPECT_TRUE(is_accepted(origin)) << origin;
+  for (const char* origin : {"http://localhost:7000", "https://localhost:7480", "http://app.test:7480"})
+    EXPECT_FALSE(is_accepted(origin)) << origin;
+}
+
 }  // namespace
 }  // namespace viewcast
