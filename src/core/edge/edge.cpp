@@ -244,6 +244,10 @@ void Edge::Implementation::send_loads(TimePoint now) {
                       .stalled_count = host_load_.stalled_count + static_cast<uint32_t>(native.stalled_session_count),
                       .egress_rate = host_load_.egress_rate + native.outside_rate,
                       .busy_share = std::clamp(host_load_.busy_share, 0.F, 1.F)});
+  if (host_load_.is_full.value_or(false)) {
+    loads.edges.front().streams.emplace();
+    loads.edges.front().is_full = true;
+  }
   transport_.set_state(now, parents_.get_active_peer(), Topic::kEdgeLoads, encode_message(loads), /*is_urgent=*/false);
 }
 

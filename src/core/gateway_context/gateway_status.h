@@ -226,6 +226,7 @@ struct GatewayStatus {
   std::vector<EdgeReceiverStatus> edge_receivers;
   std::vector<std::string> listed_edge_names;  // Metered: site.edges of the gateway's file.
   bool has_track_source = false;               // A publisher of an audio or data track is connected.
+  TrailingOptional<bool> is_relay;             // Metered: present if the space file gives the site no camera or track.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.site_name, self.gateway_index, self.is_active, self.is_stopping, self.term,
@@ -236,7 +237,7 @@ struct GatewayStatus {
                     self.unknown_site_names, self.report_age, self.is_off_air, self.remote_silence, self.is_isolated,
                     self.isolation_duration, self.lost_viewer_names, self.host_load, self.on_air_count,
                     self.is_off_air_since_start, self.uplink_limit, self.refuses_outside_viewers, self.edges,
-                    self.edge_receivers, self.listed_edge_names, self.has_track_source);
+                    self.edge_receivers, self.listed_edge_names, self.has_track_source, self.is_relay);
   }
 };
 

@@ -109,10 +109,12 @@ struct EdgeLoad {
   // The edge's parent adds the kMaxRankingLength streams with the highest shares. A parent that is an edge adds only
   // those whose layer 0 it refuses itself.
   TrailingOptional<std::vector<AudienceStream>> streams;
+  // Present while the edge refuses newcomers for lack of capacity. It follows `streams`, which must then be present too.
+  TrailingOptional<bool> is_full;
 
   static auto tie_fields(auto& self) {
     return std::tie(self.name, self.parent_name, self.viewer_count, self.limited_count, self.stalled_count,
-                    self.egress_rate, self.busy_share, self.streams);
+                    self.egress_rate, self.busy_share, self.streams, self.is_full);
   }
 };
 

@@ -37,6 +37,7 @@ std::optional<SessionEndReason> EdgeReport::find_refusal() const {
 
 EdgeLoad EdgeReport::sum_load() const {
   EdgeLoad load;
+  if (capacity_refusal) load.is_full = true;
   for (const ViewerHubStatus& hub : hubs) {
     load.viewer_count += static_cast<uint32_t>(hub.statistics.session_count);
     load.limited_count += static_cast<uint32_t>(hub.statistics.limited_session_count);

@@ -1,5 +1,7 @@
 #include "daemon/monitoring/edge_monitor.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <set>
 
@@ -10,6 +12,44 @@ namespace {
 constexpr Duration kAbsentEdgeTimeout = 1h;
 // An edge that changes its parent, as at a takeover, is back in its origin's status within this time.
 constexpr Duration kMaxMoveDuration = 2s;
+// Fewer stalled viewers may each have a fault of their own.
+constexpr uint32_t kMinStalledViewerCount = 3;
+
+bool is_stalled(const EdgeLoad& edge) {
+  return edge.stalled_count >= kMinStalledViewerCount && edge.stalled_count > edge.viewer_count / 2;
+}
+
+std::vector<Problem> diagnose_edge_loads(const SpaceStatus& status) {
+  const std::vector<const GatewayStatus*> gateways = status.list_gateways();
+  const bool has_free_edge = std::ranges::any_of(gateways, [](const GatewayStatus* gateway) {
+    return std::ranges::any_of(gateway->edges, [](const EdgeLoad& edge) { return !edge.is_full.value_or(false); });
+  });
+  std::vector<Problem> problems;
+  for (const GatewayStatus* gateway : gateways) {
+    for (const EdgeLoad& edge : gateway->edges) {
+      const std::string subject = "edge " + edge.name;
+      if (edge.is_full.value_or(false)) {
+        problems.push_back({.kind = "edge_full",
+                            .severity = has_free_edge ? Severity::kNotice : Severity::kWarning,
+                            .site_name = get_edge_site_name(edge.name),
+                            .subject = subject,
+                            .description = subject + " is full and refuses newcomers" +
+                                           (has_free_edge ? "" : ", and no other edge has room"),
+                            .remedy = "Add an edge, or raise the limit that this edge's log names."});
+      }
+      if (!is_stalled(edge)) continue;
+      Problem& problem = problems.emplace_back(
+          Problem{.kind = "edge_stalled",
+                  .site_name = get_edge_site_name(edge.name),
+                  .subject = subject,
+                  .description = fmt::format("{} has no acknowledgements from {} of its {} viewers", subject,
+                                             edge.stalled_count, edge.viewer_count),
+                  .remedy = "Check that machine's load, and its line to the viewers."});
+      problem.cost.add_viewer(gateway->site_name, 1, edge.stalled_count);
+    }
+  }
+  return problems;
+}
 
 }  // namespace
 
@@ -42,7 +82,7 @@ void EdgeMonitor::update_edges(const SpaceStatus& status) {
 std::vector<Problem> EdgeMonitor::record_status(const SpaceStatus& status) {
   if (!status.active_index || status.gateway.revocations.is_gateway_revoked) return {};
   update_edges(status);
-  std::vector<Problem> problems;
+  std::vector<Problem> problems = diagnose_edge_loads(status);
   for (auto& [name, edge] : edges_) {
     const GatewayStatus* origin = status.find_gateway(edge.origin_name);
     if (edge.feed_time == status.time || origin == nullptr) {

@@ -1,4 +1,5 @@
 // Misses the edges that an origin's file lists, or that have run recently, while no reporting gateway feeds them.
+// Also reports an edge that is fed, but is full or has stalled.
 //
 // An edge whose origin sends no report has an unknown state, and that origin's own problem covers it.
 #pragma once

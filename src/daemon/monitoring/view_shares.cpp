@@ -54,7 +54,7 @@ std::vector<Audience> list_audiences(const GatewayStatus& gateway) {
   std::vector<Audience> audiences;
   for (const EdgeLoad& edge : gateway.edges) {
     const uint32_t spectator_count = spectator_counts.at("edge " + edge.name);
-    if (!edge.streams || spectator_count == 0) continue;
+    if (!edge.streams || edge.streams->empty() || spectator_count == 0) continue;
     Audience& audience =
         audiences.emplace_back(Audience{.viewer = {.viewer_name = "audience of edge " + edge.name, .is_outside = true},
                                         .spectator_count = spectator_count});

@@ -75,6 +75,19 @@ class EdgeAccessTest : public AirStudioTest {
   EdgeNode* edge_ = nullptr;
 };
 
+TEST_P(EdgeAccessTest, TheOriginKnowsWhileAnEdgeIsFull) {
+  for (const bool is_full : {true, false}) {
+    EdgeLoad load{.viewer_count = 7};
+    if (is_full) load.is_full = true;
+    edge_->edge.set_load(load);
+    run_for(3s);
+    const std::vector<EdgeLoad> loads = gateways_[0]->get_status().edges;
+    ASSERT_THAT(loads, testing::SizeIs(1));
+    EXPECT_EQ(loads[0].viewer_count, 7U);
+    EXPECT_EQ(loads[0].is_full.value_or(false), is_full);
+  }
+}
+
 TEST_P(EdgeAccessTest, AirOffHoldsForTheAudienceAndIsNamed) {
   ASSERT_EQ(publish_to_edge(), kAllFrames);
   confirm_command(0, /*is_off_air=*/true, /*camera_index=*/1);

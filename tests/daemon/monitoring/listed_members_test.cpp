@@ -121,6 +121,32 @@ TEST(ListedMembers, AnUnlistedEdgeIsMissedForAnHour) {
   EXPECT_THAT(record_statuses(monitor, gateway, 59min, 61min), IsEmpty());
 }
 
+TEST(ListedMembers, AFullEdgeIsAWarningOnlyIfNoOtherHasRoom) {
+  SpaceMonitor monitor;
+  GatewayStatus gateway{.site_name = "hub", .is_active = true, .edges = {{.name = "eu/0"}, {.name = "eu/1"}}};
+  gateway.edges[0].is_full = true;
+  EXPECT_THAT(record_statuses(monitor, gateway, 0s, 10s), IsEmpty());
+  EXPECT_THAT(describe_faults(monitor.list_problems(), Severity::kNotice),
+              ElementsAre("edge_full eu: edge eu/0 is full and refuses newcomers"));
+  gateway.edges[1].is_full = true;
+  EXPECT_THAT(record_statuses(monitor, gateway, 10s, 20s),
+              testing::AllOf(testing::SizeIs(2), testing::Each(testing::EndsWith("no other edge has room"))));
+  gateway.edges = {{.name = "eu/0"}, {.name = "eu/1"}};
+  EXPECT_THAT(record_statuses(monitor, gateway, 20s, 40s), IsEmpty());
+}
+
+TEST(ListedMembers, AnEdgeIsStalledIfMostOfItsViewersAre) {
+  SpaceMonitor monitor;
+  GatewayStatus gateway{.site_name = "hub",
+                        .is_active = true,
+                        .edges = {{.name = "eu/0", .viewer_count = 100, .stalled_count = 20},
+                                  {.name = "eu/1", .viewer_count = 2, .stalled_count = 2}}};
+  EXPECT_THAT(record_statuses(monitor, gateway, 0s, 10s), IsEmpty());
+  gateway.edges[0].stalled_count = 90;
+  EXPECT_THAT(record_statuses(monitor, gateway, 10s, 20s),
+              ElementsAre(StartsWith("edge_stalled eu: edge eu/0 has no acknowledgements from 90 of its 100 viewers")));
+}
+
 TEST(ListedMembers, ACameraThatNeverStartedIsAProblemOfItsOwnSite) {
   scenario::Scenario scenario = make_scenario("");
   scenario.sites[1].camera_count = 2;
