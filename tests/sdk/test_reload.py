@@ -130,6 +130,15 @@ class EdgeReloadTest(unittest.TestCase):
             self.reload_edge({"audience.public": True, "audience.show": None, "audience.ticket_keys": None})
             self.assertTrue(self.is_admitted(""))
 
+    def test_no_ticket_is_signed_for_a_show_that_no_edge_can_have(self):
+        for show_name in ("Spring Gala", "gala\r", ""):
+            command = [EXECUTABLE, "ticket", "shop.key", "--url", "https://edge.test", "--expires", "1h"]
+            result = subprocess.run(
+                [*command, "--show", show_name], cwd=self.root, capture_output=True, text=True, check=False
+            )
+            self.assertEqual((result.returncode, result.stdout), (2, ""), show_name)
+            self.assertIn("--show", result.stderr)
+
     def test_the_http_keys_are_in_force_at_the_confirmation(self):
         self.write_private_file("second-token", "second-token-0123456789")
         self.assertEqual(self.send_request("/", Host="edge.test").status, 403)

@@ -480,4 +480,10 @@ void describe("the dashboard of a running space", () => {
     await page.getByRole("button", { name: "Take home off the air" }).click();
     await waitForText("#air b", /home is off the air/);
   });
+
+  // A known issue: expect "home is on the air" once it is fixed. The previous test has cut off the page's own gateway.
+  void test("expected failure: an `on` only names the sibling's dashboard while its own gateway is down", async () => {
+    await page.getByRole("button", { name: "Put home on the air" }).click();
+    await waitForText("#air-result.bad", /does not answer\. Use .*\/dashboard/);
+  });
 });
