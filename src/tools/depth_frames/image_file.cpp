@@ -45,6 +45,26 @@ std::string remove_ancillary_png_chunks(std::string_view content) {
   return result.append(content);
 }
 
+// Whether the first directory of a TIFF file states one of the two JPEG compressions.
+bool has_jpeg_compression(std::string_view content) {
+  constexpr size_t kEntrySize = 12;
+  constexpr size_t kCompressionTag = 259;
+  const auto read_number = [&](size_t offset, size_t size) {
+    size_t value = 0;
+    for (size_t index = 0; index < size && offset + size <= content.size(); ++index)
+      value = (value << 8) | static_cast<uint8_t>(content[offset + (content[0] == 'M' ? index : size - 1 - index)]);
+    return value;
+  };
+  const size_t directory_offset = read_number(4, 4);
+  for (size_t index = 0; index < read_number(directory_offset, 2); ++index) {
+    const size_t offset = directory_offset + 2 + (index * kEntrySize);
+    if (read_number(offset, 2) != kCompressionTag) continue;
+    const size_t compression = read_number(offset + 8, 2);
+    return compression == 6 || compression == 7;
+  }
+  return false;
+}
+
 Frame decode_image(const fs::path& path, std::string_view file_content) {
   const std::string content =
       file_content.starts_with(kPngSignature) ? remove_ancillary_png_chunks(file_content) : std::string(file_content);
@@ -52,6 +72,9 @@ Frame decode_image(const fs::path& path, std::string_view file_content) {
       std::ranges::find_if(kSignatures, [&](const auto& entry) { return content.starts_with(entry.first); });
   if (format == std::end(kSignatures))
     throw InputError(fmt::format("{}: expected a PNG, JPEG, BMP, PPM, TIFF or WebP image", path.string()));
+  // FFmpeg returns a blank image for these, without an error.
+  if (format->second == AV_CODEC_ID_TIFF && has_jpeg_compression(content))
+    throw InputError(fmt::format("{}: a TIFF file with JPEG compression is not supported; convert it to PNG", path.string()));
   // The strict mode would refuse a TIFF file for any unknown tag, so only the log tells of its damage.
   const bool is_strict = format->second != AV_CODEC_ID_TIFF;
   const uint64_t initial_error_count = media::get_logged_error_count();

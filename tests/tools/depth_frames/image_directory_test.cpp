@@ -257,6 +257,19 @@ TEST_F(ImageDirectoryTest, IgnoresTheDamagedMetadataOfAPngFileButNotItsDamagedPi
   }
 }
 
+TEST_F(ImageDirectoryTest, RefusesATiffFileWithJpegCompression) {
+  add_file("intrinsics.json", kIntrinsics);
+  add_file("depth.png", make_depth_png(1));
+  // Each directory has the entries ImageWidth and Compression.
+  for (const std::string& content : {"II*\0\10\0\0\0\2\0\0\1\3\0\1\0\0\0\2\0\0\0\3\1\3\0\1\0\0\0\7\0\0\0"s,
+                                     "MM\0*\0\0\0\10\0\2\1\0\0\3\0\0\0\1\0\2\0\0\1\3\0\3\0\0\0\1\0\6\0\0"s}) {
+    add_file("color.tif", content);
+    expect_error("JPEG compression");
+    add_file("color.tif", content.substr(0, 25));
+    expect_error("the image is damaged");
+  }
+}
+
 TEST_F(ImageDirectoryTest, TellsARenderersFarPlaneFromMillimetersAndIgnoresAPreview) {
   const auto add_array = [&](size_t near_count) {
     std::vector<float> values(10'000, 1000);
