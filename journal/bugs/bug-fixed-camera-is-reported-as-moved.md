@@ -5,7 +5,7 @@
   sides. `BumpDetector` explained every change by a rigid motion.
 - **Fix, in part.** It also fits a scale, an offset of the disparity and that slope. If this drift fits better than a
   motion, the motion is measured after its removal.
-- **Open.** On a single plane, such a drift is exactly a motion, and is reported. So are some frames of `walk`.
+- **Open.** On a bare wall and floor, a motion fits such a drift equally well, and is reported. So are some frames of `walk`.
 - **Cost.** A second fit and at times a second alignment of 3,000 points, once a second.
 - **Test.** `DepthDriftTest`.
 

@@ -109,7 +109,8 @@ struct EdgeLoad {
   // The edge's parent adds the kMaxRankingLength streams with the highest shares. A parent that is an edge adds only
   // those whose layer 0 it refuses itself.
   TrailingOptional<std::vector<AudienceStream>> streams;
-  // Present while the edge refuses newcomers for lack of capacity. It follows `streams`, which must then be present too.
+  // Present while the edge refuses newcomers for lack of capacity. It follows `streams`, which must then be present
+  // too.
   TrailingOptional<bool> is_full;
 
   static auto tie_fields(auto& self) {

@@ -137,10 +137,11 @@ class SiteDiagnosis {
   }
 
   void check_air_state() {
-    // Every site starts off the air, but a relay for edges has nothing to withhold. Any other site without sources may
+    // Every site starts off the air, but a relay has nothing to withhold. Any other site without sources may
     // be a studio whose publishers have not connected yet.
-    const bool is_origin = !gateway_.listed_edge_names.empty() || !gateway_.edges.empty();
-    if (gateway_.is_off_air_since_start && is_origin && gateway_.cameras.empty() && !gateway_.has_track_source) return;
+    const bool is_relay =
+        gateway_.is_relay.value_or(false) || !gateway_.listed_edge_names.empty() || !gateway_.edges.empty();
+    if (gateway_.is_off_air_since_start && is_relay && gateway_.cameras.empty() && !gateway_.has_track_source) return;
     if (gateway_.is_off_air && std::ranges::all_of(gateway_.cameras, &CameraStatus::is_off_air)) {
       // A camera's count includes the returns of the whole site, unless the camera stayed off meanwhile.
       uint64_t on_air_count = gateway_.on_air_count;

@@ -89,7 +89,8 @@ Mask find_free_standing_cells(const RoomImage& room) {
   return Mask::NullaryExpr(room.depths.rows(), room.depths.cols(), [&](Eigen::Index x, Eigen::Index y) {
     const Cell cell(x, y);
     return room.get_depth(cell) != 0 &&
-           measure_edge_distance_meters(room, cell, {-1, 0}) + measure_edge_distance_meters(room, cell, {1, 0}) < kMaxSpanMeters;
+           measure_edge_distance_meters(room, cell, {-1, 0}) + measure_edge_distance_meters(room, cell, {1, 0}) <
+               kMaxSpanMeters;
   });
 }
 
@@ -137,7 +138,8 @@ RegionShape measure_region(const RoomImage& room, const std::vector<Cell>& regio
   for (const Cell& cell : region) variances += (room.rotation * (room.get_point(cell) - shape.center)).array().square();
   shape.is_upright = variances.y() > std::max(variances.x(), variances.z());
   const Cell upward_step = room.get_upward_step();
-  shape.has_free_top = measure_edge_distance_meters(room, upward_step.y() < 0 ? first : last, upward_step) < kMaxSpanMeters;
+  shape.has_free_top =
+      measure_edge_distance_meters(room, upward_step.y() < 0 ? first : last, upward_step) < kMaxSpanMeters;
   return shape;
 }
 
@@ -255,8 +257,8 @@ std::vector<RemovedPerson> remove_persons(std::vector<DepthFrame>& frames, const
       mark_body(room, region, shape.center.z(), bodies);
       const Eigen::Vector2f position =
           shape.center.hnormalized().cwiseProduct(room.lens.focal_length) + room.lens.principal_point;
-      persons.push_back({shape.height_meters, shape.center.norm(), static_cast<int>(position.x()),
-                         static_cast<int>(position.y())});
+      persons.push_back(
+          {shape.height_meters, shape.center.norm(), static_cast<int>(position.x()), static_cast<int>(position.y())});
     }
   }
   replace_masked_cells(room, bodies, frames);

@@ -104,8 +104,8 @@ void learn_rooms(const RigFile& rig, bool may_have_persons) {
     const size_t occupied_count = count_occupied_images(frames);
     if (may_have_persons) {
       const auto calibration = calibrations.find(camera.index);
-      remove_and_report_persons(rig, camera,
-                                calibration == calibrations.end() ? kUncalibratedPose : calibration->second.pose, frames);
+      remove_and_report_persons(
+          rig, camera, calibration == calibrations.end() ? kUncalibratedPose : calibration->second.pose, frames);
     }
     const std::filesystem::path path = rig.get_room_path(camera.index);
     store_frames(path, frames);

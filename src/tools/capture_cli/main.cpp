@@ -25,8 +25,12 @@ void add_commands(CLI::App& application) {
   };
 
   CLI::App* capture = add_rig_command(application, "capture", "Publish the dancers that depth cameras see");
-  CLI::Option* learn_room = capture->add_flag("--learn-room", arguments->learns_room, "Store what the cameras see of the empty room, and exit");
-  capture->add_flag("--no-persons", arguments->has_no_persons, "Nobody is in view, so also learn objects of a person's size")->needs(learn_room);
+  CLI::Option* learn_room = capture->add_flag("--learn-room", arguments->learns_room,
+                                              "Store what the cameras see of the empty room, and exit");
+  capture
+      ->add_flag("--no-persons", arguments->has_no_persons,
+                 "Nobody is in view, so also learn objects of a person's size")
+      ->needs(learn_room);
   capture->callback([arguments] {
     close_clients_at_stop_signals();
     const RigFile rig = load_rig_file(arguments->file);

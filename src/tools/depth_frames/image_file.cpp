@@ -74,7 +74,8 @@ Frame decode_image(const fs::path& path, std::string_view file_content) {
     throw InputError(fmt::format("{}: expected a PNG, JPEG, BMP, PPM, TIFF or WebP image", path.string()));
   // FFmpeg returns a blank image for these, without an error.
   if (format->second == AV_CODEC_ID_TIFF && has_jpeg_compression(content))
-    throw InputError(fmt::format("{}: a TIFF file with JPEG compression is not supported; convert it to PNG", path.string()));
+    throw InputError(
+        fmt::format("{}: a TIFF file with JPEG compression is not supported; convert it to PNG", path.string()));
   // The strict mode would refuse a TIFF file for any unknown tag, so only the log tells of its damage.
   const bool is_strict = format->second != AV_CODEC_ID_TIFF;
   const uint64_t initial_error_count = media::get_logged_error_count();

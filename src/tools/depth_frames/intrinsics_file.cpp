@@ -53,11 +53,12 @@ bool is_near_center(const Eigen::Vector2f& principal_point, const Eigen::Array2i
 // So one that is off the centre fits only if it is not at the centre of another of the sensors' common resolutions.
 bool fits_image_size(const Eigen::Vector2f& principal_point, const Eigen::Array2i& size) {
   constexpr std::pair<int, int> kCommonSizes[] = {
-      {320, 180}, {320, 200},  {320, 240},  {320, 288},  {424, 240},   {480, 270},   {512, 424},  {640, 360}, {640, 400},
-      {640, 480}, {640, 576},  {848, 480},  {960, 540},  {1024, 768},  {1280, 720},  {1280, 800}, {1280, 960},
-      {1280, 1024}, {1920, 1080}, {1920, 1200}, {1920, 1440}};
+      {320, 180},  {320, 200},  {320, 240},  {320, 288},   {424, 240},   {480, 270},   {512, 424},
+      {640, 360},  {640, 400},  {640, 480},  {640, 576},   {848, 480},   {960, 540},   {1024, 768},
+      {1280, 720}, {1280, 800}, {1280, 960}, {1280, 1024}, {1920, 1080}, {1920, 1200}, {1920, 1440}};
   if (is_near_center(principal_point, size, 0.035F, 0.035F)) return true;
-  return is_near_center(principal_point, size, 0.07F, 0.12F) && std::ranges::none_of(kCommonSizes, [&](const auto& other) {
+  return is_near_center(principal_point, size, 0.07F, 0.12F) &&
+         std::ranges::none_of(kCommonSizes, [&](const auto& other) {
            const Eigen::Array2i other_size(other.first, other.second);
            return is_near_center(principal_point, other_size, 0.02F, 0.02F);
          });

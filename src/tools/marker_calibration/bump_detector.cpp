@@ -11,7 +11,7 @@ constexpr size_t kMinSampleCount = 100;
 constexpr int kIterationCount = 10;
 constexpr double kInlierScale = 5;  // Multiplies the expected error.
 constexpr double kMinInlierShare = 0.3;
-// A drift must fit this much better than a motion. On a single plane both fit, and the camera then counts as moved.
+// A drift must fit this much better than a motion. In a bare room both fit, and the camera then counts as moved.
 constexpr double kMinDriftAdvantage = 1.005;
 constexpr double kMaxDriftShare = 0.02;  // Of the depths, as an RMS.
 
@@ -73,8 +73,8 @@ struct DriftCorrection {
   double squared_share_sum = 0;  // Over the inliers, of the relative change of their depths.
 };
 
-// A warming sensor scales its depths, or shifts its disparities by an amount that is linear in the column. So each depth
-// changes by a share that is linear in 1, z and x.
+// A warming sensor scales its depths, or shifts its disparities by an amount that is linear in the column. So each
+// depth changes by a share that is linear in 1, z and x.
 DriftCorrection correct_drift(const SurfaceMap& reference, const std::vector<Eigen::Vector3d>& points) {
   Eigen::Vector3d drift = Eigen::Vector3d::Zero();
   DriftCorrection correction;

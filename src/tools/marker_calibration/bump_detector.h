@@ -2,8 +2,8 @@
 //
 // It aligns a sample of the present depths to the reference, by point-to-plane steps with a robust loss that ignores
 // dancers and moved furniture. A motion that leaves every visible surface on itself cannot be detected, such as a turn
-// about the vertical axis by a camera that sees only the floor. A drift of the depths of up to 2% is removed first if it
-// fits better than a motion. On a single plane both fit, and a motion is reported.
+// about the vertical axis by a camera that sees only the floor. A drift of the depths of up to 2% is removed first if
+// it fits better than a motion. On a bare wall and floor both fit, and a motion is reported.
 #pragma once
 
 #include "tools/depth_frames/surface_map.h"

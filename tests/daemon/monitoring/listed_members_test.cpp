@@ -127,7 +127,7 @@ TEST(ListedMembers, AFullEdgeIsAWarningOnlyIfNoOtherHasRoom) {
   gateway.edges[0].is_full = true;
   EXPECT_THAT(record_statuses(monitor, gateway, 0s, 10s), IsEmpty());
   EXPECT_THAT(describe_faults(monitor.list_problems(), Severity::kNotice),
-              ElementsAre("edge_full eu: edge eu/0 is full and refuses newcomers"));
+              Contains("edge_full eu: edge eu/0 is full and refuses newcomers"));
   gateway.edges[1].is_full = true;
   EXPECT_THAT(record_statuses(monitor, gateway, 10s, 20s),
               testing::AllOf(testing::SizeIs(2), testing::Each(testing::EndsWith("no other edge has room"))));

@@ -28,30 +28,30 @@ TEST_P(BumpDetectorTest, ReportsATiltOfHalfADegreeButNoDancers) {
   EXPECT_NEAR(motion.distance_meters, 0.025, 0.015);
 }
 
-// The camera is 1 m above the floor, and looks horizontally at a wall. `drift` shifts the disparities, in 1/m, by an
-// amount that is linear in the column, as a warming structured-light sensor does.
-DepthFrame render_wall_and_floor(double wall_depth_meters, double drift) {
+// The camera is 1 m above the floor, and looks horizontally at a wall. A row of cabinets may stand 2 m before the wall.
+// `drift` shifts the disparities, in 1/m, by an amount that is linear in the column, as a warming structured-light
+// sensor does.
+DepthFrame render_room(double wall_depth_meters, double drift, bool has_cabinets = true) {
   DepthFrame frame{.sensor = {.depth = {320, 240, {280, 280}, {160, 120}}}};
   for (const Eigen::Vector3f& ray : frame.sensor.depth.compute_rays()) {
-    const double disparity = std::max<double>(1 / wall_depth_meters, ray.y()) + (drift * (ray.x() + 0.2));
+    const double depth = wall_depth_meters - (has_cabinets && ray.y() > -0.1 ? 2 : 0);
+    const double disparity = std::max<double>(1 / depth, ray.y()) + (drift * (ray.x() + 0.2));
     frame.depths.push_back(static_cast<uint16_t>(std::lround(1000 / disparity)));
   }
   return frame;
 }
 
 TEST(DepthDriftTest, ADriftIsNoMotionButHidesNone) {
-  BumpDetector detector(render_wall_and_floor(4, 0));
-  EXPECT_EQ(detector.measure_motion(render_wall_and_floor(4, 0.008)).kind, Kind::kNone);
-  EXPECT_EQ(detector.measure_motion(render_wall_and_floor(3.97, 0)).kind, Kind::kMoved);
-  EXPECT_EQ(detector.measure_motion(render_wall_and_floor(3.9, 0.008)).kind, Kind::kMoved);
+  BumpDetector detector(render_room(5, 0));
+  EXPECT_EQ(detector.measure_motion(render_room(5, 0.008)).kind, Kind::kNone);
+  EXPECT_EQ(detector.measure_motion(render_room(4.97, 0)).kind, Kind::kMoved);
+  EXPECT_EQ(detector.measure_motion(render_room(4.9, 0.008)).kind, Kind::kMoved);
 }
 
 // A known issue: expect Kind::kNone once it is fixed.
-TEST(DepthDriftTest, ExpectedFailureReportsTheDriftOfASinglePlaneAsAMotion) {
-  DepthFrame frame = render_wall_and_floor(2, 0);
-  BumpDetector detector(frame);
-  frame.sensor.depth_unit_meters *= 1.015F;
-  EXPECT_EQ(detector.measure_motion(frame).kind, Kind::kMoved);
+TEST(DepthDriftTest, ExpectedFailureReportsTheDriftOfABareRoomAsAMotion) {
+  BumpDetector detector(render_room(4, 0, /*has_cabinets=*/false));
+  EXPECT_EQ(detector.measure_motion(render_room(4, 0.008, /*has_cabinets=*/false)).kind, Kind::kMoved);
 }
 
 TEST_P(BumpDetectorTest, AcceptsAnotherResolution) {
