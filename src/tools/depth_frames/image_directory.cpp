@@ -43,9 +43,34 @@ std::vector<double> parse_name_numbers(const fs::path& path) {
   return numbers;
 }
 
+// A name such as 1700000000.5000000.png may have 5,000,000 nanoseconds without leading zeros, and not half a second.
+// Such a series has fractions of nine digits and shorter ones, and none of them starts with 0.
+void reject_unpadded_nanoseconds(const std::vector<fs::path>& paths) {
+  static const std::regex kTimestamp(R"(\d\.(\d+)\D*$)");
+  constexpr std::ptrdiff_t kNanosecondDigitCount = 9;
+  const fs::path* short_path = nullptr;
+  bool has_nanoseconds = false;
+  for (const fs::path& path : paths) {
+    const std::string stem = path.stem().string();
+    std::smatch match;
+    if (!std::regex_search(stem, match, kTimestamp)) return;
+    if (match.str(1) == "0") continue;
+    if (match.str(1).starts_with('0') || match.length(1) > kNanosecondDigitCount) return;
+    has_nanoseconds |= match.length(1) == kNanosecondDigitCount;
+    if (match.length(1) < kNanosecondDigitCount) short_path = &path;
+  }
+  if (!has_nanoseconds || short_path == nullptr) return;
+  throw InputError(
+      fmt::format("{}: the timestamp has fewer than the 9 decimals of the other names, so its time is ambiguous; pad "
+                  "nanoseconds with "
+                  "leading zeros, or a decimal fraction with trailing zeros",
+                  short_path->string()));
+}
+
 // The key is the last number that varies between the names, so the 16 in 0007_depth16.png is skipped. All paths must
 // be of one series, so that two cameras or two takes are never interleaved.
 NumberedFiles number_files(const std::vector<fs::path>& paths) {
+  reject_unpadded_nanoseconds(paths);
   std::vector<std::pair<std::vector<double>, fs::path>> entries;
   entries.reserve(paths.size());
   for (const fs::path& path : paths) entries.emplace_back(parse_name_numbers(path), path);

@@ -85,7 +85,7 @@ std::map<std::string, std::string> read_bundled_tokens(const SpaceFile& space, c
 }
 
 // A token that an earlier run replaced is from a backup.
-void recover_tokens(const std::map<std::string, std::string>& bundled_tokens, const SpaceHistory& history,
+void recover_tokens(const std::map<std::string, std::string>& bundled_tokens, const AuthorityHistory& history,
                     const SpaceDirectory& directory) {
   for (const auto& [site_name, bundled_token] : bundled_tokens) {
     const fs::path path = directory.get_token_path(site_name);
@@ -275,7 +275,7 @@ BundleReport write_bundles(const BundleOptions& options) {
                                  : SpaceDirectory::open_space(options.space_directory, options.output_directory);
   directory.store_recovered_records();
   report.warnings = directory.get_warnings();
-  SpaceHistory history = SpaceHistory::load_file(options.output_directory);
+  AuthorityHistory history = AuthorityHistory::load_file(options.output_directory);
   const std::map<std::string, std::string> bundled_tokens = read_bundled_tokens(space, options.output_directory);
   recover_tokens(bundled_tokens, history, directory);
   remove_unconfirmed_tokens(space, options.output_directory, directory, report);

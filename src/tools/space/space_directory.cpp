@@ -92,7 +92,7 @@ void SpaceDirectory::recover_records(const std::filesystem::path& bundle_directo
   for (const std::filesystem::path& path : records.foreign_list_paths) {
     warnings_.push_back(fmt::format("{}: ignored, because another authority signed it; remove it", path.string()));
   }
-  history_ = SpaceHistory::load_file(path_);
+  history_ = AuthorityHistory::load_file(path_);
   SignedRecords bundled_records = find_signed_records(bundle_directory, authority_);
   records.revoked_serials.merge(bundled_records.revoked_serials);
   list_versions_.merge(records.list_versions);

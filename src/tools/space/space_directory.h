@@ -80,7 +80,7 @@ class SpaceDirectory {
   CredentialLedger ledger_;
   std::vector<CredentialSerial> stored_revoked_serials_ = ledger_.list_revoked_serials();  // Those in ledger.json.
   std::set<std::pair<uint64_t, size_t>> list_versions_;                                    // As in SignedRecords.
-  SpaceHistory history_;
+  AuthorityHistory history_;
   std::vector<Credential> bundled_credentials_;  // Those that path_ lacks.
   std::vector<std::string> warnings_;
 };

@@ -40,48 +40,48 @@ std::string generate_random_text() {
   return fmt::format("{:02x}", fmt::join(bytes, ""));
 }
 
-SpaceHistory SpaceHistory::load_file(const std::filesystem::path& directory) {
-  SpaceHistory history;
+AuthorityHistory AuthorityHistory::load_file(const std::filesystem::path& directory) {
+  AuthorityHistory history;
   if (directory.empty() || !std::filesystem::exists(directory / kFileName)) return history;
   std::istringstream stream(read_file(directory / kFileName, kMaxFileSize));
   for (std::string line; std::getline(stream, line);) history.lines_.insert(line.substr(0, line.find('\r')));
   return history;
 }
 
-void SpaceHistory::store_file(const std::filesystem::path& directory) const {
+void AuthorityHistory::store_file(const std::filesystem::path& directory) const {
   if (lines_ == load_file(directory).lines_) return;
   write_private_file(directory / kFileName, fmt::format("{}\n", fmt::join(lines_, "\n")));
 }
 
-void SpaceHistory::add_replaced_token(std::string_view site_name, std::string_view token) {
+void AuthorityHistory::add_replaced_token(std::string_view site_name, std::string_view token) {
   lines_.insert(format_token_line(site_name, token));
 }
 
-bool SpaceHistory::has_replaced_token(std::string_view site_name, std::string_view token) const {
+bool AuthorityHistory::has_replaced_token(std::string_view site_name, std::string_view token) const {
   return lines_.contains(format_token_line(site_name, token));
 }
 
-void SpaceHistory::add_bundled_copy(int64_t birth_time_ns) {
+void AuthorityHistory::add_bundled_copy(int64_t birth_time_ns) {
   lines_.insert(format_bundled_copy_line(birth_time_ns));
 }
 
-bool SpaceHistory::has_bundled_copy(int64_t birth_time_ns) const {
+bool AuthorityHistory::has_bundled_copy(int64_t birth_time_ns) const {
   return lines_.contains(format_bundled_copy_line(birth_time_ns));
 }
 
-void SpaceHistory::add_token_file(std::string_view site_name, int64_t birth_time_ns) {
+void AuthorityHistory::add_token_file(std::string_view site_name, int64_t birth_time_ns) {
   lines_.insert(format_token_file_line(site_name, birth_time_ns));
 }
 
-bool SpaceHistory::has_token_file(std::string_view site_name, int64_t birth_time_ns) const {
+bool AuthorityHistory::has_token_file(std::string_view site_name, int64_t birth_time_ns) const {
   return lines_.contains(format_token_file_line(site_name, birth_time_ns));
 }
 
-void SpaceHistory::add_machine(CredentialSerial serial, std::string_view address) {
+void AuthorityHistory::add_machine(CredentialSerial serial, std::string_view address) {
   lines_.insert(format_machine_line(serial, address));
 }
 
-std::vector<std::string> SpaceHistory::list_machines(CredentialSerial serial) const {
+std::vector<std::string> AuthorityHistory::list_machines(CredentialSerial serial) const {
   const std::string prefix = format_machine_line(serial, "");
   std::vector<std::string> addresses;
   for (auto line = lines_.lower_bound(prefix); line != lines_.end() && line->starts_with(prefix); ++line)

@@ -9,10 +9,10 @@
 
 namespace viewcast {
 
-class SpaceHistory {
+class AuthorityHistory {
  public:
   // Empty if `directory` is empty or has no history. Throws InputError, as store_file() does.
-  static SpaceHistory load_file(const std::filesystem::path& directory);
+  static AuthorityHistory load_file(const std::filesystem::path& directory);
   void store_file(const std::filesystem::path& directory) const;
 
   void add_replaced_token(std::string_view site_name, std::string_view token);

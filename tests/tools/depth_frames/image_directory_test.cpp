@@ -257,6 +257,18 @@ TEST_F(ImageDirectoryTest, IgnoresTheDamagedMetadataOfAPngFileButNotItsDamagedPi
   }
 }
 
+TEST_F(ImageDirectoryTest, RefusesTimestampsWithUnpaddedNanoseconds) {
+  add_file("intrinsics.json", kIntrinsics);
+  add_file("depth/1700000000.933000001.png", make_depth_png(1));
+  add_file("depth/1700000001.133000001.png", make_depth_png(3));
+  EXPECT_THAT(list_frames(), testing::SizeIs(2));
+  add_file("depth/1700000001.33000001.png", make_depth_png(4));
+  expect_error("1700000001.33000001.png: the timestamp has fewer than the 9 decimals");
+  // A leading zero shows that these are decimal fractions.
+  add_file("depth/1700000001.033000001.png", make_depth_png(2));
+  EXPECT_THAT(list_frames(), ElementsAre(std::pair(1, 0), std::pair(2, 0), std::pair(3, 0), std::pair(4, 0)));
+}
+
 TEST_F(ImageDirectoryTest, RefusesATiffFileWithJpegCompression) {
   add_file("intrinsics.json", kIntrinsics);
   add_file("depth.png", make_depth_png(1));
