@@ -9,6 +9,7 @@ namespace viewcast {
 
 void add_listed_members(GatewayStatus& status, const GatewayFile& file) {
   status.listed_edge_names = file.edge_names;
+  if (std::ranges::count(file.gateway.relay_site_names, status.site_name) > 0) status.is_relay = true;
   for (uint16_t index = 0; index < file.camera_count; ++index) {
     const auto range = std::ranges::equal_range(status.cameras, index, {}, &CameraStatus::camera_index);
     if (!range.empty()) continue;

@@ -169,6 +169,18 @@ TEST(ListedMembers, AnOriginWithoutSourcesHasNoNoticeOfStartingOffTheAir) {
               ElementsAre("off_air : the site is off the air"));
 }
 
+TEST(ListedMembers, ARelayOfTheSpaceFileHasNoNoticeOfStartingOffTheAir) {
+  const auto list_notices = [](const std::string& site_name, bool has_track_source) {
+    GatewayStatus gateway{.site_name = site_name, .is_off_air = true, .is_off_air_since_start = true};
+    gateway.has_track_source = has_track_source;
+    add_listed_members(gateway, {.gateway = {.relay_site_names = {"hub"}}});
+    return diagnose_air_state(gateway);
+  };
+  EXPECT_THAT(list_notices("hub", false), IsEmpty());
+  EXPECT_THAT(list_notices("hub", true), testing::SizeIs(1));
+  EXPECT_THAT(list_notices("studio", false), testing::SizeIs(1));
+}
+
 TEST(ListedMembers, AStudioThatIsOffTheAirCostsItsOwnAudience) {
   const AudienceStream stream{.status = {.stream = {make_site_id("a"), 0}}, .share = 1};
   GatewayStatus gateway{.site_name = "a", .is_off_air = true, .edges = {{.name = "eu/0", .viewer_count = 12}}};
