@@ -12,6 +12,21 @@ from support import EXECUTABLE, SOURCE_DIRECTORY, run_program
 # What the ledger's reader of release 0.4.0 accepts.
 RELEASED_KEYS = {"role", "name", "serial", "revoked", "sites", "expires"}
 RELEASED_ROLES = {"gateway", "camera", "viewer", "track"}
+SPACE_FILE = """
+[[sites]]
+name = "nyc"
+gateways = ["127.0.0.1:7400"]
+public_addresses = ["127.0.0.1:7400"]
+uplink_mbps = 200
+downlink_mbps = 200
+[audience]
+origins = ["nyc"]
+public = true
+[[edge_sites]]
+name = "eu"
+edges = ["127.0.0.1:7500", "127.0.0.1:7501"]
+uplink_mbps = 1000
+"""
 
 
 class RollbackTest(unittest.TestCase):
@@ -26,8 +41,8 @@ class RollbackTest(unittest.TestCase):
         return {tuple(line.split()[:2]) for line in self.run_viewcast("credential list space").splitlines()}
 
     def test_the_ledger_has_only_the_released_keys_and_roles_and_loses_no_credential(self):
-        self.run_viewcast("init space")
-        self.run_viewcast("credential issue space edge eu/0-1")
+        (self.root / "space.toml").write_text(SPACE_FILE)
+        self.run_viewcast("bundle space.toml")
         self.run_viewcast("credential issue space viewer nyc/anna nyc/ben --expires 12h --director")
         self.run_viewcast("credential revoke space edge eu/0")
         self.run_viewcast("credential revoke space viewer nyc/anna")
@@ -40,4 +55,7 @@ class RollbackTest(unittest.TestCase):
             for entry in json.loads((self.root / "space" / name).read_text())["credentials"]:
                 self.assertLessEqual(set(entry), RELEASED_KEYS)
                 self.assertIn(entry["role"], RELEASED_ROLES)
+        for path in (self.root / "bundles/manifest.txt").read_text().split():
+            self.assertRegex(path, "^(gateways|clients)/")
         self.assertEqual(self.list_serials(), serials)
+        self.run_viewcast("bundle space.toml")

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "core/wire/codec.h"
 #include "daemon/monitoring/diagnosis.h"
 #include "daemon/monitoring/monitored_run.h"
 
@@ -174,7 +175,7 @@ TEST(ListedMembers, ARelayOfTheSpaceFileHasNoNoticeOfStartingOffTheAir) {
     GatewayStatus gateway{.site_name = site_name, .is_off_air = true, .is_off_air_since_start = true};
     gateway.has_track_source = has_track_source;
     add_listed_members(gateway, {.gateway = {.relay_site_names = {"hub"}}});
-    return diagnose_air_state(gateway);
+    return diagnose_air_state(decode_message<GatewayStatus>(encode_message(gateway)).value());
   };
   EXPECT_THAT(list_notices("hub", false), IsEmpty());
   EXPECT_THAT(list_notices("hub", true), testing::SizeIs(1));
