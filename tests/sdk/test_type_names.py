@@ -5,7 +5,9 @@ import unittest
 
 from support import SOURCE_DIRECTORY
 
-DEFINITION_PATTERN = re.compile(r"^namespace ([\w:]+) \{$|^(?:class|struct) (\w+)(?: final)?(?: : [^;{]+)? \{", re.M)
+DEFINITION_PATTERN = re.compile(
+    r"^namespace ([\w:]+) \{$|^(?:enum class|class|struct) (\w+)(?: final)?(?: : [^;{]+)? \{", re.M
+)
 
 
 class TypeNameTest(unittest.TestCase):

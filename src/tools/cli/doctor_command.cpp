@@ -14,7 +14,7 @@ void add_command(CLI::App& application) {
     bool has_error = false;
     for (const Finding& finding : diagnose_gateway(*path)) {
       fmt::print("{}", format_finding(finding));
-      has_error |= finding.severity == Severity::kError;
+      has_error |= finding.severity == FindingLevel::kError;
     }
     if (has_error) throw CLI::RuntimeError(1);
   });

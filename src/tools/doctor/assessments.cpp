@@ -39,18 +39,19 @@ std::vector<ProbeTarget> list_probe_targets(const GatewayFile& file) {
 
 Finding assess_layout(const SiteLayout& layout) {
   if (const auto problem = find_layout_problem(layout)) {
-    return {Severity::kWarning, "cameras", problem->description, problem->remedy};
+    return {FindingLevel::kWarning, "cameras", problem->description, problem->remedy};
   }
-  return {Severity::kOk, "cameras", fmt::format("{} with a pose, and none misses the stage", layout.cameras.size())};
+  return {FindingLevel::kOk, "cameras",
+          fmt::format("{} with a pose, and none misses the stage", layout.cameras.size())};
 }
 
 Finding assess_identity(const Identity& identity, const GatewayFile& file) {
   const GatewayConfig& config = file.gateway;
   const std::string observation = fmt::format("{} is for {}", file.credential_file.string(), format_identity(identity));
   if (is_expected_gateway(identity, config.layout.site_name, config.gateway_index)) {
-    return {Severity::kOk, "credential", observation};
+    return {FindingLevel::kOk, "credential", observation};
   }
-  return {Severity::kError, "credential", observation,
+  return {FindingLevel::kError, "credential", observation,
           fmt::format("use the credential of gateway {}/{}, or correct site.name and gateway.index",
                       config.layout.site_name, config.gateway_index)};
 }
@@ -60,55 +61,56 @@ Finding assess_path(const ProbeTarget& target, const PathReport& report, const S
   const std::string address_text = format_socket_address(target.address);
   const std::string subject = "path to " + target.text + (target.text == address_text ? "" : " at " + address_text);
   if (report.other_protocol) {
-    return {Severity::kError, subject,
+    return {FindingLevel::kError, subject,
             format_version_mismatch({.address = target.address, .remote = *report.other_protocol}),
             "install the same release on both gateways"};
   }
   if (!report.round_trip_time) {
-    return {Severity::kError, subject, "no answer",
+    return {FindingLevel::kError, subject, "no answer",
             fmt::format("start that gateway, and open or forward UDP port {} in its firewall; a gateway of release "
                         "0.1.0 does not answer",
                         target.address.port)};
   }
   if (report.is_own_credential_revoked) {
-    return {Severity::kError, subject, "that gateway refuses this gateway's credential, which is revoked",
+    return {FindingLevel::kError, subject, "that gateway refuses this gateway's credential, which is revoked",
             "install a new bundle, or issue a new credential with: viewcast credential issue"};
   }
   if (!report.credential) {
-    return {Severity::kError, subject, "the credential there is not from this space's authority",
+    return {FindingLevel::kError, subject, "the credential there is not from this space's authority",
             "issue the credentials of both gateways from one space directory"};
   }
   const Identity& identity = report.credential->identity;
   const std::string observation =
       fmt::format("{}, round trip {:.1f} ms, MTU at least {} bytes", format_identity(identity),
                   to_milliseconds(*report.round_trip_time), report.mtu);
-  const auto report_problem = [&](Severity severity, std::string remedy) {
+  const auto report_problem = [&](FindingLevel severity, std::string remedy) {
     return Finding{severity, subject, observation, std::move(remedy)};
   };
   if (security.is_revoked(*report.credential)) {
-    return report_problem(Severity::kError, "its credential is revoked: give it a new one, or remove the address");
+    return report_problem(FindingLevel::kError, "its credential is revoked: give it a new one, or remove the address");
   }
   if (!is_expected_gateway(identity, target.site_name, target.index)) {
-    return report_problem(Severity::kError, "the file expects another gateway there: correct the address or the name");
+    return report_problem(FindingLevel::kError,
+                          "the file expects another gateway there: correct the address or the name");
   }
   if (report.mtu < kMinimumMtu) {
-    return report_problem(Severity::kError,
+    return report_problem(FindingLevel::kError,
                           fmt::format("raise the MTU of the tunnel or link to {} or more", kMinimumMtu));
   }
   if (*report.round_trip_time / 2 >= deadline) {
-    return report_problem(Severity::kWarning, "no frame can arrive in time on this path: raise space.deadline_ms");
+    return report_problem(FindingLevel::kWarning, "no frame can arrive in time on this path: raise space.deadline_ms");
   }
   if (target.index && *report.round_trip_time > kMaxSiteRoundTripTime) {
-    return report_problem(Severity::kWarning,
+    return report_problem(FindingLevel::kWarning,
                           "failover needs a fast path: put the site's gateways on one wired network");
   }
-  return {Severity::kOk, subject, observation};
+  return {FindingLevel::kOk, subject, observation};
 }
 
 Finding assess_socket_buffer(std::string_view sysctl_name, size_t size) {
   const std::string observation = fmt::format("{} is {} bytes", sysctl_name, size);
-  if (size >= kRecommendedSocketBufferSize) return {Severity::kOk, "socket buffers", observation};
-  return {Severity::kWarning, "socket buffers", observation,
+  if (size >= kRecommendedSocketBufferSize) return {FindingLevel::kOk, "socket buffers", observation};
+  return {FindingLevel::kWarning, "socket buffers", observation,
           fmt::format("a larger buffer lowers latency and survives longer stalls: sysctl -w {}={}", sysctl_name,
                       kRecommendedSocketBufferSize)};
 }
@@ -117,18 +119,18 @@ Finding assess_clock(double read_time_ns, Duration wakeup_delay) {
   const std::string observation = fmt::format("a read takes {:.0f} ns, timers fire up to {:.2f} ms late", read_time_ns,
                                               to_milliseconds(wakeup_delay));
   if (read_time_ns > kMaxClockReadTimeNs) {
-    return {Severity::kWarning, "clock", observation,
+    return {FindingLevel::kWarning, "clock", observation,
             "select tsc or kvm-clock in /sys/devices/system/clocksource/clocksource0/current_clocksource"};
   }
   if (wakeup_delay > kMaxWakeupDelay) {
-    return {Severity::kWarning, "clock", observation,
+    return {FindingLevel::kWarning, "clock", observation,
             "move other work off this machine, or give the gateway its own core"};
   }
-  return {Severity::kOk, "clock", observation};
+  return {FindingLevel::kOk, "clock", observation};
 }
 
 Finding assess_time_reference(const TimeSourceResult& result) {
-  Finding finding{Severity::kWarning, "time reference"};
+  Finding finding{FindingLevel::kWarning, "time reference"};
   const std::string needs = fmt::format(
       "studios appear together if each is within {} ms with triggered cameras, or {} ms with free-running rigs",
       kMaxTriggeredReferenceError / 1ms, kMaxPreciseReferenceError / 1ms);
@@ -142,7 +144,7 @@ Finding assess_time_reference(const TimeSourceResult& result) {
   finding.observation =
       fmt::format("within {:.2f} ms of UTC, which verifies the deadline and the 33 ms window", to_milliseconds(error));
   if (error <= kMaxPreciseReferenceError) {
-    finding.severity = Severity::kOk;
+    finding.severity = FindingLevel::kOk;
     return finding;
   }
   finding.observation += error <= kMaxTriggeredReferenceError ? ", but may refuse free-running rigs of other studios"

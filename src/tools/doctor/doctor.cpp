@@ -78,21 +78,22 @@ Finding check_revocations(const GatewayFile& file, const std::filesystem::path& 
   try {
     const RevocationFile revocation_file(file, file_path, security);
   } catch (const InputError& error) {
-    return {Severity::kError, "revocations", error.what(), remedy};
+    return {FindingLevel::kError, "revocations", error.what(), remedy};
   }
   if (security.get_revocation_version() == 0) {
     if (!file.revocation_file.empty()) {
-      return {Severity::kError, "revocations", file.revocation_file.string() + " is missing or inaccessible", remedy};
+      return {FindingLevel::kError, "revocations", file.revocation_file.string() + " is missing or inaccessible",
+              remedy};
     }
-    return {Severity::kWarning, "revocations", "no valid revocation list was found", remedy};
+    return {FindingLevel::kWarning, "revocations", "no valid revocation list was found", remedy};
   }
   if (security.is_revoked({security.get_identity(), own_serial})) {
-    return {Severity::kError, "revocations", "this gateway's credential is revoked",
+    return {FindingLevel::kError, "revocations", "this gateway's credential is revoked",
             "issue a new one with: viewcast credential issue"};
   }
   const std::vector<RevocationList>& lists = security.get_revocations().get_lists();
-  if (lists.size() > 1) return {Severity::kWarning, "revocations", format_divergence(security), kDivergenceRemedy};
-  return {Severity::kOk, "revocations", fmt::format("the list has version {}", lists[0].version)};
+  if (lists.size() > 1) return {FindingLevel::kWarning, "revocations", format_divergence(security), kDivergenceRemedy};
+  return {FindingLevel::kOk, "revocations", fmt::format("the list has version {}", lists[0].version)};
 }
 
 // A running gateway holds its listen address, unless gateway.listen has changed since its start.
@@ -111,10 +112,10 @@ std::optional<Finding> find_http_bind_problem(const GatewayFile& file, const Htt
     return std::nullopt;
   } catch (const InputError& error) {
     if (is_own_http_listener(file)) {
-      return Finding{Severity::kWarning, "running gateway", "it does not use this file's gateway.listen",
+      return Finding{FindingLevel::kWarning, "running gateway", "it does not use this file's gateway.listen",
                      "restart the gateway to apply the new address"};
     }
-    return Finding{Severity::kError, "http", error.what(),
+    return Finding{FindingLevel::kError, "http", error.what(),
                    "unless this gateway still runs with earlier settings, set http.listen to a free port on an address "
                    "of this machine"};
   }
@@ -127,9 +128,9 @@ Finding check_http(const GatewayFile& file, const HttpConfig& http, const std::f
     if (settings.viewer_credential) check_credentials(file, file_path, credential, settings.viewer_credential);
     check_certificate_dates(*settings.server_config);
     if (const std::optional<Finding> problem = find_http_bind_problem(file, http)) return *problem;
-    return {Severity::kOk, "http", "the settings and their files are valid"};
+    return {FindingLevel::kOk, "http", "the settings and their files are valid"};
   } catch (const InputError& error) {
-    return {Severity::kError, "http", error.what(), "correct the [http] table or the file that it names"};
+    return {FindingLevel::kError, "http", error.what(), "correct the [http] table or the file that it names"};
   }
 }
 
@@ -143,9 +144,9 @@ Finding check_state_directory(const std::filesystem::path& directory) {
   try {
     write_private_file(probe_path, "probe");
     std::filesystem::remove(probe_path, error);
-    return {Severity::kOk, "state directory", directory.string() + " is writable"};
+    return {FindingLevel::kOk, "state directory", directory.string() + " is writable"};
   } catch (const InputError& write_error) {
-    return {Severity::kError, "state directory", write_error.what(),
+    return {FindingLevel::kError, "state directory", write_error.what(),
             "the air state and revocations cannot be stored: set gateway.state_directory to a writable directory"};
   }
 }
@@ -154,7 +155,7 @@ std::vector<Finding> check_listen_address(const GatewayFile& file, SecurityProvi
   const std::string address_text = format_socket_address(file.listen_address);
   try {
     const UdpHost host({.listen_address = file.listen_address});
-    return {{Severity::kOk, "listen address", address_text + " is free"}};
+    return {{FindingLevel::kOk, "listen address", address_text + " is free"}};
   } catch (const InputError& error) {
     std::vector addresses{file.listen_address};
     // Linux delivers a datagram for the wildcard address to loopback, which may have no IPv6 address.
@@ -164,7 +165,7 @@ std::vector<Finding> check_listen_address(const GatewayFile& file, SecurityProvi
       const ProbeRunner runner({}, {&address, 1}, security);
       const PathReport& report = runner.get_probe().get_report(address);
       if (report.other_protocol) {
-        return {{Severity::kError, "listen address",
+        return {{FindingLevel::kError, "listen address",
                  fmt::format("another release, with protocol version {}, is running on {}",
                              report.other_protocol->max_version, address_text),
                  "restart the gateway, so that it runs the installed release"}};
@@ -172,10 +173,10 @@ std::vector<Finding> check_listen_address(const GatewayFile& file, SecurityProvi
       if (!report.credential || report.credential->identity != security.get_identity()) continue;
       std::vector<Finding> findings = check_running_gateway(file);
       findings.insert(findings.begin(),
-                      {Severity::kOk, "listen address", "this gateway is running on " + address_text});
+                      {FindingLevel::kOk, "listen address", "this gateway is running on " + address_text});
       return findings;
     }
-    return {{Severity::kError, "listen address", error.what(),
+    return {{FindingLevel::kError, "listen address", error.what(),
              "set gateway.listen to a free port on an address of this machine"}};
   }
 }
@@ -187,7 +188,7 @@ SocketAddress check_socket(const GatewayFile& file, std::vector<Finding>& findin
                         .dscp = file.dscp,
                         .should_reply_from_dialed_address = true});
     for (const std::string& feature : host.get_missing_features()) {
-      findings.push_back({Severity::kWarning, "socket", feature,
+      findings.push_back({FindingLevel::kWarning, "socket", feature,
                           "use Linux 5.0 or later, outside any sandbox that filters socket options"});
     }
     return {.ip = host.get_local_address().ip, .port = file.listen_address.port};
@@ -212,9 +213,9 @@ std::vector<SocketAddress> check_address(const std::string& text, const AddressT
                                          const SocketAddress& local_address, std::vector<Finding>& findings) {
   ReachableAddresses result = select_reachable_addresses(text, tracker, local_address);
   if (!result.problem.empty()) {
-    findings.push_back({Severity::kError, "addresses", result.problem, result.remedy});
+    findings.push_back({FindingLevel::kError, "addresses", result.problem, result.remedy});
   } else if (result.addresses.empty()) {
-    findings.push_back({Severity::kError, "addresses", fmt::format(R"(address "{}": the lookup timed out)", text),
+    findings.push_back({FindingLevel::kError, "addresses", fmt::format(R"(address "{}": the lookup timed out)", text),
                         "check the name servers in /etc/resolv.conf"});
   }
   return std::move(result.addresses);
@@ -243,7 +244,7 @@ void check_paths(const GatewayFile& file, const NameResolver& resolver, Security
     const PathReport& report = runner.get_probe().get_report(target.address);
     Finding& finding = findings.emplace_back(assess_path(target, report, security, file.gateway.deadline));
     // One working address of a name is enough.
-    if (!report.round_trip_time && answering_texts.contains(target.text)) finding.severity = Severity::kWarning;
+    if (!report.round_trip_time && answering_texts.contains(target.text)) finding.severity = FindingLevel::kWarning;
   }
 }
 
@@ -272,7 +273,7 @@ std::vector<Finding> diagnose_gateway(const std::filesystem::path& configuration
                                std::filesystem::exists(service.state_directory, error)) {
       file.state_directory = service.state_directory;
     }
-    findings.push_back({Severity::kOk, subject, configuration_path.string() + " is valid"});
+    findings.push_back({FindingLevel::kOk, subject, configuration_path.string() + " is valid"});
     findings.push_back(assess_layout(file.gateway.layout));
     findings.push_back(assess_time_reference(TimeSource(file.time).take_reading()));
     findings.push_back(
@@ -281,7 +282,7 @@ std::vector<Finding> diagnose_gateway(const std::filesystem::path& configuration
     check_network(file, configuration_path, resolver, findings);
   } catch (const InputError& error) {
     findings.push_back(
-        {Severity::kError, subject, error.what(), "correct this, then run the check again to test the network"});
+        {FindingLevel::kError, subject, error.what(), "correct this, then run the check again to test the network"});
   }
   check_socket_buffers(findings);
   findings.push_back(check_clock());

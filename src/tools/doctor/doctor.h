@@ -10,10 +10,10 @@
 
 namespace viewcast {
 
-enum class Severity : uint8_t { kOk, kWarning, kError };
+enum class FindingLevel : uint8_t { kOk, kWarning, kError };
 
 struct Finding {
-  Severity severity = Severity::kOk;
+  FindingLevel severity = FindingLevel::kOk;
   std::string subject;
   std::string observation;
   std::string remedy;  // Empty if severity is kOk.

@@ -20,16 +20,16 @@ std::vector<Finding> assess_status_json(std::string_view status_json, const std:
   for (const auto& problem : status.at("problems")) {
     // The status names the other site for a mismatch, which concerns both.
     if (problem.at("kind") == "settings_mismatch") {
-      findings.push_back({Severity::kWarning, "site " + problem.at("site").get<std::string>(),
+      findings.push_back({FindingLevel::kWarning, "site " + problem.at("site").get<std::string>(),
                           problem.at("description"), problem.at("remedy")});
       continue;
     }
     // The doctor resolves the addresses itself.
     if (problem.at("site") != site_name || problem.at("kind") == "address") continue;
-    findings.push_back({problem.at("kind") == "off_air" ? Severity::kOk : Severity::kWarning, kSubject,
+    findings.push_back({problem.at("kind") == "off_air" ? FindingLevel::kOk : FindingLevel::kWarning, kSubject,
                         problem.at("description"), problem.at("remedy")});
   }
-  if (findings.empty()) findings.push_back({Severity::kOk, kSubject, "it reports no further problem at this site"});
+  if (findings.empty()) findings.push_back({FindingLevel::kOk, kSubject, "it reports no further problem at this site"});
   return findings;
 }
 
@@ -46,13 +46,13 @@ bool is_own_http_listener(const GatewayFile& file) {
 
 std::vector<Finding> check_running_gateway(const GatewayFile& file) {
   if (!file.http) {
-    return {{Severity::kWarning, kSubject, "its measurements of the access line cannot be read without [http]",
+    return {{FindingLevel::kWarning, kSubject, "its measurements of the access line cannot be read without [http]",
              R"(set http.listen = "127.0.0.1:7480")"}};
   }
   try {
     return assess_status_json(fetch_site_status(*file.http, file.gateway.gateway_index), file.gateway.layout.site_name);
   } catch (const std::exception& error) {
-    return {{Severity::kWarning, kSubject, std::string("cannot read its problems: ") + error.what(),
+    return {{FindingLevel::kWarning, kSubject, std::string("cannot read its problems: ") + error.what(),
              "check that the gateway runs, and reload it if its certificate or token has changed"}};
   }
 }

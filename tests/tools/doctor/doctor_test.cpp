@@ -83,7 +83,7 @@ struct StatusApplication final : HttpApplication {
   std::string status_json;
 };
 
-auto has_finding(Severity severity, const std::string& subject, const std::string& observation) {
+auto has_finding(FindingLevel severity, const std::string& subject, const std::string& observation) {
   return Contains(AllOf(Field(&Finding::severity, severity), Field(&Finding::subject, HasSubstr(subject)),
                         Field(&Finding::observation, HasSubstr(observation))));
 }
@@ -125,12 +125,13 @@ class DoctorTest : public testing::Test {
 };
 
 TEST_F(DoctorTest, SaysWhatTheTimeReferenceVerifies) {
-  EXPECT_THAT(run_doctor(), has_finding(Severity::kWarning, "time reference", "one distant studio at a time"));
-  for (const auto& [error, severity, expected] : {std::tuple(2ms, Severity::kOk, "the deadline and the 33 ms window"),
-                                                  std::tuple(6ms, Severity::kWarning, "may refuse free-running rigs"),
-                                                  std::tuple(15ms, Severity::kWarning, "may refuse free-running rigs"),
-                                                  std::tuple(17ms, Severity::kWarning, "one studio at a time"),
-                                                  std::tuple(90ms, Severity::kWarning, "one studio at a time")}) {
+  EXPECT_THAT(run_doctor(), has_finding(FindingLevel::kWarning, "time reference", "one distant studio at a time"));
+  for (const auto& [error, severity, expected] :
+       {std::tuple(2ms, FindingLevel::kOk, "the deadline and the 33 ms window"),
+        std::tuple(6ms, FindingLevel::kWarning, "may refuse free-running rigs"),
+        std::tuple(15ms, FindingLevel::kWarning, "may refuse free-running rigs"),
+        std::tuple(17ms, FindingLevel::kWarning, "one studio at a time"),
+        std::tuple(90ms, FindingLevel::kWarning, "one studio at a time")}) {
     file_.time.wall_clock_error = error;
     EXPECT_THAT(run_doctor(), has_finding(severity, "time reference", expected));
   }
@@ -140,16 +141,16 @@ TEST_F(DoctorTest, HealthySetupHasNoErrorAndRunningGatewaysSeeNoSession) {
   const RunningGateway peer(load_credential(peer_identity_));
   file_.gateway.peers = {{"lon", {peer.get_address()}}};
   const std::vector<Finding> findings = run_doctor();
-  EXPECT_THAT(findings, testing::Not(Contains(Field(&Finding::severity, Severity::kError))));
-  EXPECT_THAT(findings, has_finding(Severity::kOk, "listen address", "is running"));
-  EXPECT_THAT(findings, has_finding(Severity::kOk, "path", "MTU at least 1500"));
+  EXPECT_THAT(findings, testing::Not(Contains(Field(&Finding::severity, FindingLevel::kError))));
+  EXPECT_THAT(findings, has_finding(FindingLevel::kOk, "listen address", "is running"));
+  EXPECT_THAT(findings, has_finding(FindingLevel::kOk, "path", "MTU at least 1500"));
   EXPECT_EQ(peer.session_count + own_gateway_->session_count, 0);
 }
 
 TEST_F(DoctorTest, NamesAnotherReleaseOnTheListenAddress) {
   const ProtocolSupport protocol{.min_version = 3, .max_version = 3};
   file_.listen_address = own_gateway_.emplace(load_credential(own_identity_), 1500, protocol).get_address();
-  EXPECT_THAT(run_doctor(), has_finding(Severity::kError, "listen address", "another release"));
+  EXPECT_THAT(run_doctor(), has_finding(FindingLevel::kError, "listen address", "another release"));
 }
 
 TEST_F(DoctorTest, EachKindOfBrokenPathIsToldApart) {
@@ -164,7 +165,8 @@ TEST_F(DoctorTest, EachKindOfBrokenPathIsToldApart) {
                                              {&tunnelled, "MTU at least 576"},
                                              {&foreign, "not from this space"},
                                              {&misnamed, "gateway nyc/0"}}) {
-    EXPECT_THAT(findings, has_finding(Severity::kError, format_socket_address(gateway->get_address()), observation));
+    EXPECT_THAT(findings,
+                has_finding(FindingLevel::kError, format_socket_address(gateway->get_address()), observation));
   }
 }
 
@@ -174,19 +176,19 @@ TEST_F(DoctorTest, ProbesEveryAddressOfANameAndNamesUnusableAddresses) {
   records_ = {silent.get_address(), peer.get_address()};
   file_.addresses.peers = {{"lon", {"gone.test:7400", "[::1]:7400", "lon.test:7400"}}};
   const std::vector<Finding> findings = run_doctor();
-  EXPECT_THAT(findings, has_finding(Severity::kError, "addresses", "gone.test:7400 is unknown"));
-  EXPECT_THAT(findings, has_finding(Severity::kError, "addresses", R"("[::1]:7400" is IPv6 only)"));
-  EXPECT_THAT(findings, has_finding(Severity::kWarning, "lon.test:7400 at 127.0.0.1", "no answer"));
-  EXPECT_THAT(findings, has_finding(Severity::kOk, "lon.test:7400 at 127.0.0.1", "gateway lon/0"));
+  EXPECT_THAT(findings, has_finding(FindingLevel::kError, "addresses", "gone.test:7400 is unknown"));
+  EXPECT_THAT(findings, has_finding(FindingLevel::kError, "addresses", R"("[::1]:7400" is IPv6 only)"));
+  EXPECT_THAT(findings, has_finding(FindingLevel::kWarning, "lon.test:7400 at 127.0.0.1", "no answer"));
+  EXPECT_THAT(findings, has_finding(FindingLevel::kOk, "lon.test:7400 at 127.0.0.1", "gateway lon/0"));
 }
 
 TEST_F(DoctorTest, NoticesCamerasThatMissTheirStage) {
   SiteLayout& layout = file_.gateway.layout;
   layout.cameras = {{0, {2.5F, 1.5F, 0}, {0, 0.7071F, 0, 0.7071F}, 1.3F, 1.1F},
                     {1, {-2.5F, 1.5F, 0}, {0, -0.7071F, 0, 0.7071F}, 1.3F, 1.1F}};
-  EXPECT_THAT(run_doctor(), has_finding(Severity::kOk, "cameras", "2 with a pose"));
+  EXPECT_THAT(run_doctor(), has_finding(FindingLevel::kOk, "cameras", "2 with a pose"));
   layout.stage = {8, 0, 0};
-  EXPECT_THAT(run_doctor(), has_finding(Severity::kWarning, "cameras", "8.0 m from the stage"));
+  EXPECT_THAT(run_doctor(), has_finding(FindingLevel::kWarning, "cameras", "8.0 m from the stage"));
   EXPECT_THAT(assess_layout(layout).observation, testing::EndsWith(": 0, 1"));
   layout.dancer_positions = {{0, 0, 0}};
   EXPECT_THAT(assess_layout(layout).remedy, HasSubstr("--stage 8 0 0"));
@@ -199,21 +201,21 @@ TEST_F(DoctorTest, WrongAndRevokedCredentialsAreErrors) {
   file_.credential_file = space_.get_credential_path(peer_identity_);
   space_.revoke_site("lon");
   const std::vector<Finding> findings = run_doctor();
-  EXPECT_THAT(findings, has_finding(Severity::kError, "credential", "is for gateway lon/0"));
-  EXPECT_THAT(findings, has_finding(Severity::kError, "revocations", "is revoked"));
-  EXPECT_THAT(findings, has_finding(Severity::kError, "listen address", "cannot listen"));
+  EXPECT_THAT(findings, has_finding(FindingLevel::kError, "credential", "is for gateway lon/0"));
+  EXPECT_THAT(findings, has_finding(FindingLevel::kError, "revocations", "is revoked"));
+  EXPECT_THAT(findings, has_finding(FindingLevel::kError, "listen address", "cannot listen"));
 }
 
 TEST_F(DoctorTest, ReadsTheRevocationListFromEachPathThatTheGatewayReads) {
   space_.revoke_site("nyc");
   file_.state_directory = directory_.get_path();
   file_.revocation_file = directory_.get_path() / "absent.crl";
-  EXPECT_THAT(run_doctor(), has_finding(Severity::kError, "revocations", "absent.crl"));
+  EXPECT_THAT(run_doctor(), has_finding(FindingLevel::kError, "revocations", "absent.crl"));
   file_.revocation_file.clear();
-  EXPECT_THAT(run_doctor(), has_finding(Severity::kWarning, "revocations", "no valid revocation list"));
+  EXPECT_THAT(run_doctor(), has_finding(FindingLevel::kWarning, "revocations", "no valid revocation list"));
   for (const char* file_name : {"revocations.crl", "nyc-gateway-0.crl"}) {
     std::filesystem::copy_file(space_.get_revocation_path(), directory_.get_path() / file_name);
-    EXPECT_THAT(run_doctor(), has_finding(Severity::kError, "revocations", "is revoked")) << file_name;
+    EXPECT_THAT(run_doctor(), has_finding(FindingLevel::kError, "revocations", "is revoked")) << file_name;
     std::filesystem::remove(directory_.get_path() / file_name);
   }
 }
@@ -226,8 +228,8 @@ TEST_F(DoctorTest, ChecksTheHttpFilesAndTheStateDirectory) {
   file_.state_directory = key_path;
   own_gateway_.reset();
   const std::vector<Finding> findings = run_doctor();
-  EXPECT_THAT(findings, has_finding(Severity::kError, "http", "tls.key: mode 0777 gives every user access"));
-  EXPECT_THAT(findings, has_finding(Severity::kError, "state directory", "Not a directory"));
+  EXPECT_THAT(findings, has_finding(FindingLevel::kError, "http", "tls.key: mode 0777 gives every user access"));
+  EXPECT_THAT(findings, has_finding(FindingLevel::kError, "state directory", "Not a directory"));
 }
 
 TEST_F(DoctorTest, AcceptsOnlyItsOwnGatewayOnTheHttpPortAfterAChangeOfTheUdpPort) {
@@ -239,16 +241,16 @@ TEST_F(DoctorTest, AcceptsOnlyItsOwnGatewayOnTheHttpPortAfterAChangeOfTheUdpPort
     file_.http = {.listen_address = SocketAddress::from_ipv4(0x7F000001, server.get_origin().port)};
     return run_doctor();
   };
-  const auto has_bind_error = has_finding(Severity::kError, "http", "cannot be bound");
+  const auto has_bind_error = has_finding(FindingLevel::kError, "http", "cannot be bound");
   EXPECT_THAT(run_with_listener(R"({"gateways": [{"site": "nyc", "index": 0}]})"),
-              AllOf(testing::Not(has_bind_error), has_finding(Severity::kWarning, "running", "gateway.listen")));
+              AllOf(testing::Not(has_bind_error), has_finding(FindingLevel::kWarning, "running", "gateway.listen")));
   EXPECT_THAT(run_with_listener(R"({"gateways": [{"site": "nyc", "index": 1}]})"), has_bind_error);
   EXPECT_THAT(run_with_listener("another program"), has_bind_error);
 }
 
 TEST_F(DoctorTest, ChecksTheStateDirectoryOfTheServiceOnlyForItsFile) {
   const TemporaryDirectory state;
-  const auto has_service_directory = has_finding(Severity::kOk, "state directory", state.get_path().string());
+  const auto has_service_directory = has_finding(FindingLevel::kOk, "state directory", state.get_path().string());
   own_gateway_.reset();
   EXPECT_THAT(run_doctor({directory_.get_path() / "gateway.toml", state.get_path()}), has_service_directory);
   EXPECT_THAT(run_doctor({directory_.get_path() / "other.toml", state.get_path()}),
@@ -258,7 +260,7 @@ TEST_F(DoctorTest, ChecksTheStateDirectoryOfTheServiceOnlyForItsFile) {
 TEST_F(DoctorTest, ShowsASettingsMismatchWithAnotherSite) {
   const char* status =
       R"({"problems": [{"kind": "settings_mismatch", "site": "lon", "description": "30 fps", "remedy": ""}]})";
-  EXPECT_THAT(assess_status_json(status, "nyc"), has_finding(Severity::kWarning, "lon", "30 fps"));
+  EXPECT_THAT(assess_status_json(status, "nyc"), has_finding(FindingLevel::kWarning, "lon", "30 fps"));
 }
 
 TEST_F(DoctorTest, LearnsOfItsOwnRevocationFromAPeer) {
@@ -268,14 +270,14 @@ TEST_F(DoctorTest, LearnsOfItsOwnRevocationFromAPeer) {
   peer.give_list({list.begin(), list.end()});
   file_.revocation_file.clear();
   file_.gateway.peers = {{"lon", {peer.get_address()}}};
-  EXPECT_THAT(run_doctor(), has_finding(Severity::kError, "path", "which is revoked"));
+  EXPECT_THAT(run_doctor(), has_finding(FindingLevel::kError, "path", "which is revoked"));
 }
 
 TEST_F(DoctorTest, MissingFilesAreNamed) {
   EXPECT_THAT(diagnose_gateway(directory_.get_path() / "absent.toml"),
-              has_finding(Severity::kError, "configuration", "absent.toml"));
+              has_finding(FindingLevel::kError, "configuration", "absent.toml"));
   file_.credential_file = directory_.get_path() / "absent.pem";
-  EXPECT_THAT(run_doctor(), has_finding(Severity::kError, "credential", "absent.pem"));
+  EXPECT_THAT(run_doctor(), has_finding(FindingLevel::kError, "credential", "absent.pem"));
 }
 
 TEST(AssessmentTest, RepeatsTheRunningGatewaysProblemsOfItsOwnSite) {
@@ -291,10 +293,10 @@ TEST(AssessmentTest, RepeatsTheRunningGatewaysProblemsOfItsOwnSite) {
 TEST(AssessmentTest, MachineSettingsGetTheCommandThatFixesThem) {
   EXPECT_THAT(assess_socket_buffer("net.core.rmem_max", 212'992).remedy,
               HasSubstr("sysctl -w net.core.rmem_max=4194304"));
-  EXPECT_EQ(assess_socket_buffer("net.core.rmem_max", 4'194'304).severity, Severity::kOk);
+  EXPECT_EQ(assess_socket_buffer("net.core.rmem_max", 4'194'304).severity, FindingLevel::kOk);
   EXPECT_THAT(assess_clock(1200, 1ms).remedy, HasSubstr("clocksource"));
-  EXPECT_EQ(assess_clock(30, 25ms).severity, Severity::kWarning);
-  EXPECT_EQ(assess_clock(30, 1ms).severity, Severity::kOk);
+  EXPECT_EQ(assess_clock(30, 25ms).severity, FindingLevel::kWarning);
+  EXPECT_EQ(assess_clock(30, 1ms).severity, FindingLevel::kOk);
 }
 
 }  // namespace
