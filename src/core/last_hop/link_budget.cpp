@@ -73,9 +73,13 @@ bool LinkBudget::record_drop(TimePoint now, const LinkModel& link, const LinkDem
 }
 
 void LinkBudget::schedule_probe(TimePoint now) {
-  probe_interval_ = now < raise_time_ + kRaiseTrialTime
-                        ? std::clamp(4 * probe_interval_, kMinProbeInterval, kMaxRetryInterval)
-                        : kMinProbeInterval;
+  // One fall may take several reductions, which keep the interval of the first.
+  const bool is_same_fall = interval_start_time_ != kNever && now <= interval_start_time_ + kMinProbeInterval;
+  if (now < raise_time_ + kRaiseTrialTime) {
+    probe_interval_ = std::clamp(4 * probe_interval_, kMinProbeInterval, kMaxRetryInterval);
+  } else if (!is_same_fall) {
+    probe_interval_ = kMinProbeInterval;
+  }
   raise_time_ = kDistantPast;
   interval_start_time_ = now;
 }

@@ -4,7 +4,7 @@ import collections
 import time
 
 from harness.browser import Page
-from harness.case import IS_CONTROL, require_condition, require_feature, run_command, wait_for_precondition
+from harness.case import IS_CONTROL, require_feature, run_command, wait_for_precondition
 from harness.wan_space import WanSpace
 
 START_VIEWER = """import("/viewcast.js").then(async ({ Viewer }) => {
@@ -52,6 +52,6 @@ def check_causes(has_offload):
     take_causes()
     time.sleep(5)
     causes = take_causes()
-    require_condition(causes, "no frame arrived")
     false_count = causes.total() - causes["complete"] - causes["last_hop_full"]
-    return false_count <= causes.total() / 10, "complete or last_hop_full in 90% of the reports", dict(causes)
+    is_correct = bool(causes) and false_count <= causes.total() / 10
+    return is_correct, "complete or last_hop_full in 90% of the reports", dict(causes)

@@ -97,6 +97,16 @@ TEST_F(LinkBudgetProbe, ItsResultOutweighsTheModelForOneReduction) {
   EXPECT_NEAR(budget_.get_capacity().to_mbps(), 1, 0.02);
 }
 
+TEST_F(LinkBudgetProbe, AFailedRaiseDelaysTheNextOneAlthoughTheFallTakesTwoReductions) {
+  for (const double mbps : {2.5, 4.0, 6.0, 6.1, 5.9, 6.0}) deliver_phase(mbps);
+  demand_.admitted_rate = BitRate::from_mbps(5);
+  for (int count = 0; count < 2; ++count) ASSERT_GT(count_drops_until_reduction(1), 0);
+  budget_.advance(now_ + 7s, demand_, /*may_probe=*/true);
+  EXPECT_FALSE(budget_.is_probing());
+  budget_.advance(now_ + 8s, demand_, /*may_probe=*/true);
+  EXPECT_TRUE(budget_.is_probing());
+}
+
 TEST_F(LinkBudgetProbe, IsRepeatedEveryTwoSecondsWhileNothingIsAdmitted) {
   const LinkDemand blank_demand{.requested_rate = demand_.requested_rate, .usable_share = demand_.usable_share};
   for (int count = 0; count < 5; ++count) {
