@@ -1,6 +1,7 @@
 """What release 0.1.0 stored opens whole. Never edit the directory 0.1.0; its keys protect nothing.
 
 That release wrote the space, the recording, the payload, the scenario and the two listings, and ran the gateway file.
+The authority code of release 0.3.0 issued the credentials in 0.3.0/guests for that space.
 """
 
 import json
@@ -10,6 +11,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
+from http_client import read_response
 from support import EXECUTABLE, run_program
 
 from viewcast_tools.local_site import LoggedProcess
@@ -52,7 +54,8 @@ class StoredFilesTest(unittest.TestCase):
         # Otherwise the gateway would query this machine's chronyd.
         with (self.directory / "gateway.toml").open("a") as file:
             file.write('[time]\nsource = "none"\n')
-        return self.start_command("gateway", "gateway.toml").wait_for_log(r"listens on (\S+)\n")[1]
+        self.gateway = self.start_command("gateway", "gateway.toml")
+        return self.gateway.wait_for_log(r"listens on (\S+)\n")[1]
 
     def test_the_space_lists_every_credential_and_revocation(self):
         expected_list = (self.directory / "credential_list.txt").read_text()
@@ -78,6 +81,23 @@ class StoredFilesTest(unittest.TestCase):
         connection = ["--gateway", self.start_gateway(), "--credential", "space/credentials/studio/camera-2.pem"]
         camera = self.start_command("camera", *connection, "--input", "payload.bin", "--format", "files", "--loop")
         camera.wait_for_log("revoked")
+
+    def test_the_guests_of_0_3_0_keep_their_limits(self):
+        directory = self.directory / "space/credentials/studio"
+        for path in (FIXTURE_DIRECTORY.parent / "0.3.0/guests").iterdir():
+            Path(shutil.copy(path, directory)).chmod(0o600)
+        listing = self.run_command("credential", "list", "space").stdout
+        self.assertIn("valid    viewer studio/guest  sites lon,studio  until 2100-01-01T00:00:00Z\n", listing)
+        self.assertIn("expired  viewer studio/expired  until 2020-01-01T00:00:00Z\n", listing)
+        self.start_gateway()
+        url = self.gateway.wait_for_log(r"serves (\S+?)/?\n")[1]
+        for name, path, expected_response in (
+            ("guest", "/api/viewer", "expects a WebSocket"),
+            ("guest", "/api/publisher", "a guest's link cannot publish"),
+            ("expired", "/api/viewer", "expired at 2020-01-01T00:00:00Z"),
+        ):
+            link = self.run_command("credential", "link", directory / f"viewer-{name}.pem", url).stdout
+            self.assertIn(expected_response, read_response(url + path, link.strip().split("#token=")[1]))
 
     def test_the_scenario_keeps_every_value(self):
         result = self.run_command("simulate", "scenario.json", "--output-directory", "run")

@@ -22,6 +22,14 @@ site = {name = "nyc", uplink_mbps = 100, downlink_mbps = 100}
 time.source = "none"
 http.listen = "127.0.0.1:0"
 """
+SPACE_FILE = """
+[[sites]]
+name = "nyc"
+gateways = ["127.0.0.1:7400"]
+uplink_mbps = 100
+downlink_mbps = 100
+viewers = ["critic", "wall"]
+"""
 LOST_CREDENTIALS = {"lost/nyc-critic.pem", "lost/sao-guest.pem", "lost/studio-lobby.pem"}
 CRITIC_CREDENTIAL = "space/credentials/nyc/viewer-critic.pem"
 WALL_CREDENTIAL = "space/credentials/nyc/viewer-wall.pem"
@@ -61,6 +69,15 @@ class StoredRevocationsTest(unittest.TestCase):
         self.assertEqual(self.list_revoked_credentials(), LOST_CREDENTIALS | {WALL_CREDENTIAL})
         self.run_command("credential issue space viewer nyc/wall")
         self.install_list()
+        self.assertEqual(self.list_revoked_credentials(), LOST_CREDENTIALS)
+
+    def test_bundling_keeps_the_stored_history_and_its_revocations(self) -> None:
+        history_path = self.directory / "space/history.txt"
+        stored_lines = set(history_path.read_text().splitlines())
+        (self.directory / "space.toml").write_text(SPACE_FILE)
+        self.run_command("bundle space.toml")
+        self.assertLess(stored_lines, set(history_path.read_text().splitlines()))
+        shutil.copy(self.directory / "bundles/gateways/nyc-gateway-0/revocations.crl", self.directory)
         self.assertEqual(self.list_revoked_credentials(), LOST_CREDENTIALS)
 
     def test_a_stored_peer_is_reported_until_either_release_has_revoked_it(self) -> None:

@@ -8,29 +8,18 @@ import shutil
 import socket
 import tempfile
 import unittest
-import urllib.error
-import urllib.request
 import wave
 from pathlib import Path
 
+from http_client import read_response
 from support import EXECUTABLE, run_program
 
 import viewcast
 from viewcast import rgbd
-from viewcast_tools.local_site import TIMEOUT_S, LoggedProcess, wait_until
+from viewcast_tools.local_site import LoggedProcess, wait_until
 
 GATEWAY_FILE = "bundles/gateways/nyc-gateway-0/gateway.toml"
 EDGE_FILE = "bundles/edges/eu-edge-0/edge.toml"
-
-
-def read_response(url: str, token: str) -> str:
-    request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"})
-    try:
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=TIMEOUT_S) as response:
-            return response.read().decode()
-    except urllib.error.HTTPError as error:
-        with error:
-            return error.read().decode()
 
 
 class StoredShowTest(unittest.TestCase):
@@ -107,6 +96,26 @@ class StoredShowTest(unittest.TestCase):
         frames = wait_until(lambda: getattr(viewer.poll_event(), "frames", None), capture.read_log)
         # The dancer covers 23 by 35 of the 64 by 48 pixels.
         self.assertEqual(len(bytes(rgbd.Decoder().decode_frame(frames[0]).colors)), 3 * 23 * 35)
+
+    def test_the_limits_of_the_director_and_the_guest_are_read_from_their_credentials(self) -> None:
+        for name in ("ledger.json", "limits.json"):
+            (self.directory / "space" / name).write_text('{"version": 1, "credentials": []}')
+        self.assertCountEqual(
+            self.run_command("credential list space").splitlines(),
+            (self.directory / "credential_list.txt").read_text().splitlines(),
+        )
+
+    def test_the_gateway_lets_the_director_publish_and_refuses_the_revoked_guest(self) -> None:
+        _, url = self.start_gateway()
+        url = url.removesuffix("/")
+
+        def read_admission(name: str, path: str) -> str:
+            link = self.run_command(f"credential link space/credentials/nyc/viewer-{name}.pem {url}")
+            return read_response(url + path, link.strip().split("#token=")[1])
+
+        for path in ("/api/viewer", "/api/publisher"):
+            self.assertEqual(read_admission("anna", path), "this path expects a WebSocket\n")
+            self.assertEqual(read_admission("critic", path), "the access of viewer nyc/critic is revoked\n")
 
     def test_the_edge_admits_only_the_ticket_that_is_not_revoked(self) -> None:
         self.start_gateway()
