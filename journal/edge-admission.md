@@ -61,9 +61,11 @@ bench/audience/run_audience.py --edge-cores 0 --studio-cores 1 --load-cores 2-7 
 - A full edge sends almost no upper layers, where it used to keep some in reserve.
 - The share of the capacity that is served was not measured, because no run found the largest audience of a loop without admission.
   The release already collapsed at 3,000 on this machine.
-- The survivor's own spectators' gaps were not recorded separately.
+- The survivor's own spectators' gaps were not recorded separately. Bursts of newcomers in the fixture of `EdgeAdmission` do not
+  reproduce them, with a full uplink or a full core. That fixture has no cost for a refused handshake.
 - Native viewers whose layer 0 takes over 60% of the uplink can still lose up to 11% of it in the simulator. Each path's estimator takes
-  the shared queue for its own, and lowers that viewer's budget.
+  the shared queue for its own, and lowers that viewer's budget. A later sweep of 4 to 24 viewers at 62 and 72% lost 0.4 to 2.9% with
+  a layer 0 of 0.3 Mbps, and nothing with 1.2 Mbps. Twelve viewers lost 0.2% at 50%, and nothing at 40%.
 - If the line is slower than `uplink_mbps` states, the sessions' own link budgets fall, and admission takes that for room: with a line
   7% short, 70 were admitted and 21 served (before: 60 and 19). Counting the requested rates instead would waste the uplink whenever
   spectators rank more than their own lines carry.

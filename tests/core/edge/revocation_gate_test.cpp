@@ -168,5 +168,17 @@ TEST_F(RevocationGateTest, ALongListOnARunningSessionCostsAValidViewerNothing) {
   EXPECT_EQ(revoked_->gateway, PeerId::kNone);
 }
 
+TEST_F(RevocationGateTest, ExpectedFailureARevokedViewerGetsDataWhileALongListIsInTransfer) {
+  GatewayNode& gateway = start_second_gateway();
+  network_.run_for(2s);
+  connect_viewers(gateway);
+  publish_data();
+  revoke_viewer(make_site_name(1), kLongListSize);
+  publish_data();
+  EXPECT_GT(revoked_->frame_counts[make_stream(0, 0)], 0);
+  EXPECT_GT(revoked_->data_packets.size(), 0);
+  expect_only_valid_viewer_served();
+}
+
 }  // namespace
 }  // namespace viewcast::gateway_test

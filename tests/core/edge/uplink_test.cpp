@@ -27,6 +27,20 @@ TEST(EdgeUplink, NativeViewersLoseUpperLayersAndKeepLayer0) {
   EXPECT_EQ(run.get_edge_status(kEdgeSiteIndex, 0).native_viewers.limited_session_count, 12);
 }
 
+// The 12 viewers' layer 0 takes 7.2 Mbps, which is 72% of 10 Mbps.
+TEST(EdgeUplink, ExpectedFailureAdmittedNativeViewersLoseFramesOfLayer0) {
+  size_t missed_count = 0;
+  for (const uint64_t seed : {1, 2}) {
+    Scenario scenario = make_uplink_scenario(12, 10);
+    scenario.seed = seed;
+    AudienceRun run(scenario);
+    run.finish_audience_run();
+    ASSERT_EQ(run.get_edge_status(kEdgeSiteIndex, 0).native_viewers.session_count, 12);
+    missed_count += run.count_missed_frames(3s, 7s);
+  }
+  EXPECT_GT(missed_count, 0);
+}
+
 TEST(EdgeUplink, ViewersGetWhatTheChildEdgesLeave) {
   Scenario scenario = make_uplink_scenario(8, 20);
   for (const char* name : {"us", "asia", "africa"})

@@ -207,6 +207,34 @@ TEST(EdgeAdmission, TheHeadersOfSmallFramesCount) {
   EXPECT_EQ(edge.threads[0]->viewers.size(), 18);
 }
 
+// Layer 0 for 12 viewers fills the budget, which is 90% of the stated uplink. 40 viewers try to join.
+void fill_shared_line(EdgeProcess& edge, double line_to_uplink_ratio) {
+  const BitRate egress_rate = kViewerBaseRate * 12;
+  edge.set_egress_rate(egress_rate);
+  LinkOptions link = make_link(egress_rate.to_mbps() / 0.9 * line_to_uplink_ratio);
+  link.line_idle_time = std::make_shared<Duration>();
+  for (int count = 0; count < 40; ++count) {
+    if (!edge.find_refusal()) edge.threads[0]->add_viewer(link);
+    edge.run_for(500ms);
+  }
+}
+
+TEST(EdgeAdmission, EveryAdmittedViewerIsServedOnALineThatMatchesTheStatedUplink) {
+  EdgeProcess edge(1);
+  fill_shared_line(edge, 1);
+  EXPECT_EQ(edge.threads[0]->viewers.size(), 11);
+  EXPECT_EQ(edge.count_served_viewers(), 11);
+}
+
+TEST(EdgeAdmission, ExpectedFailureALineBelowTheStatedUplinkAdmitsMoreViewersAndServesFewer) {
+  EdgeProcess edge(1);
+  fill_shared_line(edge, 0.8);
+  EXPECT_GT(edge.threads[0]->viewers.size(), 12);
+  EXPECT_LT(edge.count_served_viewers(), 8);
+  EXPECT_GT(edge.count_viewers([](ShowViewer& viewer) { return viewer.get_cause(3) == RefusalCause::kLastHopFull; }),
+            8);
+}
+
 TEST(EdgeAdmission, ASteadyOverloadOfCpuTimeEndsNoViewerAndIsAlwaysReported) {
   EdgeProcess edge(1);
   edge.cpu_cost = 1;

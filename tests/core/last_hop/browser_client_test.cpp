@@ -275,6 +275,20 @@ TEST_F(BrowserClientTest, ACrowdOfRefusedBrowsersRetriesAtTheEdgesRateAndEntersO
   EXPECT_GT(std::ranges::count(list_edges(), std::vector<size_t>{0}), 70);
 }
 
+TEST_F(BrowserClientTest, ExpectedFailureABrowserBehindThousandsOfRefusalsEntersLongAfterThereIsRoom) {
+  start_audience(1, 1);
+  edges_[0].refusal = SessionEndReason::kCpuFull;
+  for (int count = 0; count < 3000; ++count)
+    std::ignore = edges_[0].show->last_hop.encode_refusal(get_time(), SessionEndReason::kCpuFull);
+  run_for(1s);
+  ASSERT_EQ(count_connections(), 1);
+  edges_[0].refusal.reset();
+  run_for(15s);
+  EXPECT_EQ(browsers_[0]->instant_time, kDistantPast);
+  run_for(15s);
+  EXPECT_GT(browsers_[0]->instant_time, get_time() - 200ms);
+}
+
 TEST_F(BrowserClientTest, TheRefusalOfAnEdgeThatHasSinceFailedEndsAfterTwoTimeouts) {
   start_audience(2, 1);
   edges_[1].refusal = SessionEndReason::kCpuFull;

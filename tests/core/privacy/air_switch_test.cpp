@@ -270,6 +270,15 @@ TEST_P(AirSwitchTest, ALookaheadDelaysAnOnButNotARestartedCamera) {
   EXPECT_GT(publish_frames()[0], 0);
 }
 
+// The encoder buffers 3 s, as above, so all 44 frames have pictures from before the `on`. It declares only 1 s.
+TEST_P(AirSwitchTest, ExpectedFailureAnEncoderThatExceedsItsLookaheadLeaksHiddenPictures) {
+  confirm_command(0, true);
+  cameras_[0]->publisher.set_lookahead(1'000'000);
+  confirm_command(0, false);
+  EXPECT_EQ(publish_frames(14)[0], 0);
+  EXPECT_GT(publish_frames(30)[0], 0);
+}
+
 TEST_P(AirSwitchTest, ARestartedGatewayDatesEachOnAsItsPeersDo) {
   const auto is_private = [this](size_t index, uint16_t camera_index, Duration age) {
     return get_air_switch(index).get_replica().is_private(camera_index, gateways_.at(index)->get_time() - age);

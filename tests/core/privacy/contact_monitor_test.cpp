@@ -237,6 +237,17 @@ TEST_F(ContactTest, AReplacementNamesASourceThatOnlyThePreviousProcessKnew) {
   EXPECT_THAT(confirmation_.unconfirmed_sources, ElementsAre("camera-0"));
 }
 
+// As above, but the only peer restarts, so no reachable gateway knows of the replaced process.
+TEST_F(ContactTest, ExpectedFailureAnOffIsConfirmedAlthoughAnUnknownReplacedProcessServesAGuest) {
+  expected_cameras_.clear();
+  start_clients(start_gateway(0, 1), 1);
+  EXPECT_TRUE(is_guest_served_after(3s));
+  cut_off_gateway();
+  network_.start_gateway(1, make_config(1));
+  EXPECT_EQ(run_off_command(start_gateway(0, 1, 5)), AirOutcome::kConfirmed);
+  EXPECT_TRUE(is_guest_served_after(5s));
+}
+
 TEST_F(ContactTest, AGatewayWithoutContactWithholdsASourceThatNoPeerHasRecorded) {
   expected_cameras_.clear();
   GatewayNode& gateway = start_gateway(0, 1);

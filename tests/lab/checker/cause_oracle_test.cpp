@@ -199,6 +199,12 @@ TEST_F(CauseOracleTest, RefutesClockError) {
                         [&] { scenario_.sites[1].wall_clock_error_ms = 50; });
 }
 
+// The oracle refutes the spectator's error, but accepts it once the space has a distant edge outside its path.
+TEST_F(CauseOracleTest, ExpectedFailureAnUnrelatedEdgeExcusesASpectatorsClockError) {
+  scenario_.viewers[0].site_index = add_edge_site("eu", 30);
+  expect_true_only_with("unreachable", {"clock_error", "b", "", 400ms}, [&] { add_edge_site("asia", 200); });
+}
+
 TEST_F(CauseOracleTest, RefutesPhaseGap) {
   scenario_.sites[0].rig = {.sensor_fps = 10};
   expect_true_only_with("unsynchronized", {"phase_gap", "b", "b", 40ms}, [&] {

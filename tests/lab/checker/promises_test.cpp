@@ -172,6 +172,17 @@ TEST_F(PromisesTest, FindsUnansweredViewChangeUnlessRefused) {
   EXPECT_THAT(get_violation_kinds(), IsEmpty());
 }
 
+TEST_F(PromisesTest, FindsLateAnswerToASpectatorsViewChange) {
+  scenario_.viewers[0].site_index = add_edge_site("eu", 30);
+  ASSERT_TRUE(scenario_.is_spectator(scenario_.viewers[0]));
+  change_view({"b/3"}, 105);
+  EXPECT_THAT(get_violation_kinds(), ElementsAre("view_change.unanswered"));
+  add_event(10501ms, history::ViewRefused{2, "timeout"});
+  EXPECT_THAT(get_violation_kinds(), ElementsAre("view_change.unanswered"));
+  add_event(10500ms, history::ViewRefused{2, "timeout"});
+  EXPECT_THAT(get_violation_kinds(), IsEmpty());
+}
+
 TEST_F(PromisesTest, StallExemptsUnansweredViewChange) {
   change_view({"b/3"}, 105);
   add_event(10400ms, history::Stall{30ms});

@@ -85,6 +85,15 @@ class RecordedRun : public testing::Test {
     for (int tick = effective_tick; tick < kTickCount; ++tick) get_instant(tick) = make_instant(2, tick, streams);
   }
 
+  // Returns the index of the new site, whose only link leads to site b.
+  size_t add_edge_site(const std::string& name, double delay_ms) {
+    const size_t index = scenario_.sites.size();
+    scenario_.sites.push_back(
+        {.name = name, .uplink_mbps = 200, .downlink_mbps = 200, .role = scenario::SiteRole::kEdge});
+    scenario_.links.push_back({{1, index}, {.mbps = 200, .delay_ms = delay_ms}});
+    return index;
+  }
+
   [[nodiscard]] Report check() const { return check_run(scenario_, history_); }
   [[nodiscard]] std::vector<std::string> get_violation_kinds() const {
     std::vector<std::string> kinds;

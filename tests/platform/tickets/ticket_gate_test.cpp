@@ -155,6 +155,23 @@ TEST_F(TicketGateTest, ATicketThatKeepsChangingViewersAdmitsNoFurtherOneForAWhil
   EXPECT_NE(gate_.admit_spectator(time, token), nullptr);
 }
 
+TEST_F(TicketGateTest, AfterFiveQuickChangesTheNextViewerIsRefusedFor7Seconds) {
+  const std::string token = sign_ticket(ticket_, shop_.private_key);
+  auto session = start_session(ticket_);
+  const auto second = start_session(ticket_);
+  sys_seconds time = kNow + kSessionOverlap;
+  ASSERT_FALSE(is_valid(*session, time));
+  for (int count = 0; count < 3; ++count) session = start_session(ticket_, time);
+  time += seconds(1);
+  ASSERT_TRUE(is_valid(*session, time));
+  const auto replacement = start_session(ticket_, time);
+  ASSERT_TRUE(is_valid(*replacement, time + seconds(6)));
+  EXPECT_THAT([&] { return gate_.admit_spectator(time + seconds(6), token); },
+              ThrowsMessage<InputError>(HasSubstr("in use on another device")));
+  ASSERT_TRUE(is_valid(*replacement, time + seconds(7)));
+  EXPECT_NE(gate_.admit_spectator(time + seconds(7), token), nullptr);
+}
+
 TEST_F(TicketGateTest, ClosingEverySessionGivesNoNewOverlap) {
   const sys_seconds time = kNow + kSessionOverlap;
   {
