@@ -11,6 +11,8 @@
 - **Relays:** A recorder excused a site only if it had seen that site without a source. So a relay that was down since before the
   recorder's start failed every take, and the fix would have added the stopped ones. `bundle` now lists the sites without a camera
   or track in each gateway's file, and `absent_sites` marks them. With an earlier bundle, such a relay fails the take.
+- **A second tester** (a model) found that an office that lists only the track `take` failed the takes while it was closed. It now
+  counts as a relay: `Regression.recording.closed_command_site_fails_takes`.
 - **Not chosen:** Adding stopped sites to `unreachable_site_names` would change `list_unreachable_sites` of the SDK and the verdict
   of `record`, whose manuals exclude them.
 - **Test:** `Regression.recording.take_omits_gracefully_stopped_studio`,

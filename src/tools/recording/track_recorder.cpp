@@ -39,12 +39,9 @@ TrackRecorder::TrackRecorder(const RecordOptions& options, TimePoint start_time)
   };
   add_patterns(presented_tracks_, kMaxPresentationLead);
   add_patterns(options.tracks, 0us);
-  // A later cue is within that backlog, whatever the error of its capture time.
-  for (const auto& [space_time, cue] : options.pending_cues) {
-    if (cue.capture_time >= start_time_ - kMaxPresentationLead / 2) continue;
-    pending_cues_.emplace(space_time, cue);
+  pending_cues_ = options.pending_cues;
+  for (const auto& [space_time, cue] : pending_cues_)
     pending_message_ids_.emplace(cue.track_name, cue.epoch, cue.sequence);
-  }
 }
 
 void TrackRecorder::write_pending_cues(RecordingSink& sink, Duration unix_offset) {

@@ -113,6 +113,11 @@ class SiteReader {
   size_t member_count_ = 0;
 };
 
+// No take stores the track "take", which only carries the commands of `viewcast take`.
+bool is_recorded_source(const Identity& client) {
+  return client.role == Role::kCamera || (client.role == Role::kTrack && client.viewer_name != "take");
+}
+
 }  // namespace
 
 SpaceFile load_space_file(const std::filesystem::path& path) {
@@ -150,7 +155,7 @@ GatewayFile make_gateway_file(const SpaceFile& space, const SiteDescription& sit
   file.listen_address = site.listen_addresses.at(gateway_index);
   for (const SiteDescription& peer : space.sites) {
     file.gateway.site_names.push_back(peer.file.gateway.layout.site_name);
-    if (std::ranges::all_of(peer.clients, [](const Identity& client) { return client.role == Role::kViewer; }))
+    if (std::ranges::none_of(peer.clients, is_recorded_source))
       file.gateway.relay_site_names.push_back(peer.file.gateway.layout.site_name);
     const std::vector<std::string>& addresses = peer.file.addresses.public_addresses;
     if (&peer != &site && !addresses.empty())

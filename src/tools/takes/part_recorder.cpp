@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "tools/recording/presentation_time.h"
 #include "tools/recording/recorder.h"
 
 namespace viewcast::takes {
@@ -30,6 +31,14 @@ std::vector<std::string> select_site_tracks(std::vector<std::string> names, cons
   return names;
 }
 
+// The take's first part fetches each later cue, whatever the error of its capture time. A further part must not repeat
+// it.
+recording::PendingCues select_earlier_cues(recording::PendingCues cues, TimePoint take_start_time) {
+  const TimePoint end_time = take_start_time - recording::kMaxPresentationLead / 2;
+  std::erase_if(cues, [&](const auto& entry) { return entry.second.capture_time >= end_time; });
+  return cues;
+}
+
 std::string format_count(ptrdiff_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
@@ -50,7 +59,7 @@ PartRecorder::PartRecorder(const Settings& settings, const std::string& take_nam
                .site_names = {settings.site_name},
                .excluded_tracks = {kOmittedTrackPatterns.begin(), kOmittedTrackPatterns.end()},
                .presented_tracks = select_site_tracks(space.presented_tracks, settings.site_name),
-               .pending_cues = std::move(pending_cues)},
+               .pending_cues = select_earlier_cues(std::move(pending_cues), start_time)},
       unfinished_takes_(settings.directory, settings.site_name),
       space_(std::move(space)),
       report_{.take_name = take_name,
