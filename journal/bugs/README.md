@@ -224,6 +224,7 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [A browser keeps a slow edge, and an edge needs 4 to 8 s to leave a slow parent](bug-slow-edge-or-parent-is-kept.md)
 - [At 0.1 frames per second, every take was incomplete](bug-slow-frame-rate-fails-every-take.md)
 - [Bug: key frames that a thin uplink makes late are refused as `unreachable`](bug-slow-key-frames-are-called-unreachable.md)
+- [A full source evicts a camera's only copy for another camera's second one](bug-source-evicts-only-copy-of-tree.md)
 - [A source in a container hung after Ctrl-C or SIGTERM](bug-source-in-container-hangs-after-signal.md)
 - [A spectator stays on an edge that no longer receives its packets](bug-spectator-stays-on-edge-after-one-way-cut.md)
 - [Bug: the stage is ignored if a ranking spells the site in another letter case](bug-stage-ignored-for-other-letter-case.md)
