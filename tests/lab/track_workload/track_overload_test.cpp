@@ -29,6 +29,13 @@ class TrackOverloadTest : public SystemTest {
     for (scenario::Site& site : scenario_.sites) site.gateway_count = 1;
   }
 
+  void add_loss_and_longer_routes() {
+    for (scenario::Link& link : scenario_.links) {
+      link.settings.loss_percent = 30;
+      add_event(12, {}, scenario::SetLink{link.site_indexes, make_link_change(&scenario::LinkSettings::delay_ms, 50)});
+    }
+  }
+
   void start_with_slow_line(const scenario::SetSite& change, double end_time_s) {
     add_event(5, {}, change);
     add_event(end_time_s, {}, scenario::SetSite{change.site_index, kLineMbps, kLineMbps});
@@ -112,13 +119,24 @@ TEST_F(TrackOverloadTest, AFullDownlinkGetsNoExtraCopiesUntilItRecovers) {
   expect_every_message(*large_track_, 23s);
 }
 
+// A known issue, with about a quarter of the seeds: expect no refusal once it is fixed.
+TEST_F(TrackOverloadTest, ExpectedFailureLongerLossyRoutesRefuseATrack) {
+  add_loss_and_longer_routes();
+  const scenario::Scenario scenario = scenario_;
+  Duration refusal_time{};
+  for (uint64_t seed = 1; seed <= 40 && refusal_time == 0s; ++seed) {
+    scenario_ = scenario;
+    scenario_.seed = seed;
+    start_with_slow_line({.site_index = 0, .uplink_mbps = 1.2, .downlink_mbps = 1.2}, 6);
+    refusal_time = measure_refusal_time(12s, 18s);
+  }
+  EXPECT_GT(refusal_time, 0s);
+}
+
 class StaleLineEstimateTest : public TrackOverloadTest, public testing::WithParamInterface<size_t> {};
 
 TEST_P(StaleLineEstimateTest, RandomLossAndLongerRoutesRefuseNoTrack) {
-  for (scenario::Link& link : scenario_.links) {
-    link.settings.loss_percent = 30;
-    add_event(12, {}, scenario::SetLink{link.site_indexes, make_link_change(&scenario::LinkSettings::delay_ms, 50)});
-  }
+  add_loss_and_longer_routes();
   start_with_slow_line({.site_index = GetParam(), .uplink_mbps = 1.2, .downlink_mbps = 1.2}, 6);
   EXPECT_EQ(to_seconds(measure_refusal_time(3s, 31s)), 0);
   finish_scenario();
