@@ -20,3 +20,7 @@ CPU-minutes, clang-tidy 19 about 190, and the tests of real processes wait for a
 
 No sanitizer or fuzzer gates a change now. They are unchanged, and `.ci/run address thread fuzz cases` runs them on a larger machine, together with the
 load cases and the intermittent known issues, which need 16 cores.
+
+## Questions for a larger machine
+
+One machine of 32 cores answers these for a release. Do 10,000 fresh schedules of each search pass? Do the sanitizers, the load cases and the record check pass on idle cores?
