@@ -21,9 +21,10 @@
 
   A gentler probe after a flat phase gained nothing. With real Chromium, the drain alone made the first case fail in 2 of 12 runs.
 - **Regression,** found by a second independent tester (a model): a deep fall now took two reductions, and the second reset the probes' back-off. On a modelled line that dips
-  every 4 s, the top rank fell from 96 to 79% of its frames. A reduction within 1 s of the previous one now keeps the back-off.
-- **Cost:** a route that grows by that much delays frames once by a round trip. On modelled lines whose delay swings by 100 ms or more, that costs the top rank up to 3 points.
+  every 4 s, the top rank fell from 96 to 79% of its frames. A fall below 40% of the probed rate now counts at once. Keeping the back-off across
+  two reductions worked too, but cost upper layers: 41.8% of them on 78 modelled lines, against 44.0% with this remedy and 43.3% before.
+- **Cost:** a route that grows by that much delays frames once by a round trip. On modelled lines whose delay swings by 100 ms or more, that costs the top rank up to 4 points.
   A line that is already limited and falls further is refused layers
   up to 370 ms later. With stalls of 150 ms, 3% of lines still lose a stream for seconds.
 - [The second case had further causes.](bug-status-fills-slow-browser-line.md)
-- **Tests:** `SlowLink.ThreeStudiosWithSoundAreSteadyAlthoughTcpJoinsMessagesAndThePageStalls`, and three of `LinkBudgetProbe`. All four fail without the fix.
+- **Tests:** `SlowLink.ThreeStudiosWithSoundAreSteadyAlthoughTcpJoinsMessagesAndThePageStalls`, and three of `LinkBudgetProbe`. All four failed without the fix. A fourth of that suite covers the regression.

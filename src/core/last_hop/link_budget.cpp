@@ -13,6 +13,8 @@ constexpr Duration kMaxDropBacklog = 2s;
 constexpr Duration kReductionTime = 300ms;
 // Below the admission's hysteresis, so that a reduction always refuses something.
 constexpr double kMinReductionFactor = 0.85;
+// A model's rate below this share of the probed one is a fall of the link, and no stall.
+constexpr double kMinStallFactor = 0.4;
 
 constexpr Duration kMinProbeInterval = 1s;
 constexpr Duration kMaxProbeInterval = 8s;
@@ -63,9 +65,9 @@ bool LinkBudget::record_drop(TimePoint now, const LinkModel& link, const LinkDem
     if (!is_drop_expected) end_probe(now);
     return false;
   }
-  // A recent probe has measured the link for longer than the model. If the link has fallen, the next reduction follows.
-  const BitRate min_capacity = now < raise_time_ + kRaiseTrialTime ? capacity_ * kMinReductionFactor : BitRate();
-  capacity_ = std::max(link.get_rate(), min_capacity);
+  // A recent probe has measured the link for longer than the model, whose rate a stall may have lowered.
+  const bool is_model_doubtful = now < raise_time_ + kRaiseTrialTime && link.get_rate() > capacity_ * kMinStallFactor;
+  capacity_ = std::max(link.get_rate(), is_model_doubtful ? capacity_ * kMinReductionFactor : BitRate());
   rate_ = std::min(get_usable_rate(capacity_, demand), demand.admitted_rate * kMinReductionFactor);
   refusal_time_ = now;
   if (!is_drop_expected) schedule_probe(now);
@@ -73,13 +75,9 @@ bool LinkBudget::record_drop(TimePoint now, const LinkModel& link, const LinkDem
 }
 
 void LinkBudget::schedule_probe(TimePoint now) {
-  // One fall may take several reductions, which keep the interval of the first.
-  const bool is_same_fall = interval_start_time_ != kNever && now <= interval_start_time_ + kMinProbeInterval;
-  if (now < raise_time_ + kRaiseTrialTime) {
-    probe_interval_ = std::clamp(4 * probe_interval_, kMinProbeInterval, kMaxRetryInterval);
-  } else if (!is_same_fall) {
-    probe_interval_ = kMinProbeInterval;
-  }
+  probe_interval_ = now < raise_time_ + kRaiseTrialTime
+                        ? std::clamp(4 * probe_interval_, kMinProbeInterval, kMaxRetryInterval)
+                        : kMinProbeInterval;
   raise_time_ = kDistantPast;
   interval_start_time_ = now;
 }

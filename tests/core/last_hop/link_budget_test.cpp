@@ -91,16 +91,17 @@ TEST_F(LinkBudgetProbe, AfterItOnlyASecondDropLowersTheBudget) {
 TEST_F(LinkBudgetProbe, ItsResultOutweighsTheModelForOneReduction) {
   for (const double mbps : {2.5, 4.0, 6.0, 6.1, 5.9, 6.0}) deliver_phase(mbps);
   demand_.admitted_rate = BitRate::from_mbps(5);
-  ASSERT_GT(count_drops_until_reduction(1), 0);
+  ASSERT_GT(count_drops_until_reduction(3), 0);
   EXPECT_NEAR(budget_.get_capacity().to_mbps(), 5.1, 0.02);
-  ASSERT_GT(count_drops_until_reduction(1), 0);
-  EXPECT_NEAR(budget_.get_capacity().to_mbps(), 1, 0.02);
+  ASSERT_GT(count_drops_until_reduction(3), 0);
+  EXPECT_NEAR(budget_.get_capacity().to_mbps(), 3, 0.05);
 }
 
-TEST_F(LinkBudgetProbe, AFailedRaiseDelaysTheNextOneAlthoughTheFallTakesTwoReductions) {
+TEST_F(LinkBudgetProbe, ADeepFallAfterARaiseTakesOneReductionAndDelaysTheNextProbe) {
   for (const double mbps : {2.5, 4.0, 6.0, 6.1, 5.9, 6.0}) deliver_phase(mbps);
   demand_.admitted_rate = BitRate::from_mbps(5);
-  for (int count = 0; count < 2; ++count) ASSERT_GT(count_drops_until_reduction(1), 0);
+  ASSERT_GT(count_drops_until_reduction(1), 0);
+  EXPECT_NEAR(budget_.get_capacity().to_mbps(), 1, 0.02);
   budget_.advance(now_ + 7s, demand_, /*may_probe=*/true);
   EXPECT_FALSE(budget_.is_probing());
   budget_.advance(now_ + 8s, demand_, /*may_probe=*/true);
