@@ -17,5 +17,7 @@
   | Links closed in the 2.5 s before the crash | 40, 39, 45, 46 | 0, 1, 1, 0 |
 
 - **Remaining:** If the standby has no healthy session to a neighbour at the takeover, that link does not count as in use,
-  and waits like an idle one. That was 2 of the 12 links in seed 1, and they set the longest gap.
+  and waits like an idle one. That was 2 of the 12 links in seed 1, and they set the longest gap. With 24 links in use,
+  the backlog does not end. Quality rose from 0.68 and 0.53 to 0.79 and 0.70 on seeds 1 and 2, but blanks still last 3.4 and
+  4.9 s. The expected failure `slow_takeover_with_many_used_links` shows that.
 - **Test:** The case `slow_takeover_in_large_space`, and `ControlPacerTest.PeersInUseGetThreeOfFourTurnsDuringABacklog`.

@@ -49,6 +49,8 @@ TEST_F(StatusReporterTest, AnExpiredFigureIsReplaced) {
 }
 
 TEST_F(StatusReporterTest, AJumpOfTheClockErrorIsStatedOnlyIfItLasts) {
+  request_view(1ms, "AB");
+  send_frames("B", {.end_tick = 75});
   send_frames("A", {.end_tick = 15});
   send_frames("A", {.first_tick = 15, .end_tick = 20, .error_bound = 280ms});
   send_frames("A", {.first_tick = 20, .end_tick = 60});
