@@ -131,6 +131,13 @@ void add_routed_consumer(const SiteState& site, TreeNode& node) {
   if (!is_auctioned && !is_useful) node.consumers.pop_back();
 }
 
+// A relay may hold an upper layer without the one below, and no viewer could return to that.
+bool may_linger(const SiteState& site, TimePoint now, const TreeNode& node) {
+  return node.subscription.is_granted() && now - node.demand_time < kLingerTime &&
+         (node.track.layer == 0 ||
+          site.find_node(make_track_id(node.track.get_stream(), node.track.layer - 1)) != nullptr);
+}
+
 }  // namespace
 
 void update_demand(const SiteState& site, TimePoint now, TreeNode& node) {
@@ -138,7 +145,7 @@ void update_demand(const SiteState& site, TimePoint now, TreeNode& node) {
   node.consumers.clear();
   if (find_lower_refusal(site, node) == nullptr) node.consumers = node.local_consumers;
   add_routed_consumer(site, node);
-  if (node.consumers.empty() && node.subscription.is_granted() && now - node.demand_time < kLingerTime) {
+  if (node.consumers.empty() && may_linger(site, now, node)) {
     node.consumers.push_back({.value = kPrefetchShare / 10 * node.rate_share,
                               .deadline_delay = site.get_arrival_limit(site.config.deadline),
                               .is_speculative = true});
