@@ -4,7 +4,6 @@
 
 Each file says whether its bug is fixed. [The status](../status-bug-round.md) summarizes them.
 
-- [A button of the viewer's details moved under the pointer](bug-details-buttons-move-under-pointer.md)
 - [`air off --camera N` exited with 0 while the gateway knew no camera](bug-air-off-confirms-camera-of-site-without-cameras.md)
 - [`air off` exited with 0 although a replaced gateway was known](bug-air-off-confirms-despite-replaced-gateway.md)
 - [`air off --camera 4` exited with 0 on a site with cameras 0 to 3](bug-air-off-confirms-mistaken-camera.md)
@@ -32,11 +31,14 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [`capture` publishes the dancers that only an off-air camera sees](bug-camera-off-air-leaks-dancer-positions.md)
 - [after Ctrl-C on a `capture` with a driver, `air off` exited with 3](bug-capture-with-driver-omits-closure.md)
 - [a partition of 30 s loses reliable messages](bug-catch-up-outlasts-retention.md)
+- [Bug: five false causes from outdated or partial evidence](bug-causes-from-outdated-evidence.md)
 - [Bug: the children of a nearly full parent move in herds](bug-children-move-in-herds.md)
 - [A clock step in two jumps is believed](bug-clock-step-in-two-jumps-is-believed.md)
 - [a close view of one of many dancers ranks no stream](bug-close-view-of-group-ranks-no-stream.md)
+- [A publisher that reached no gateway lost its messages, and every call succeeded](bug-closed-publisher-hides-lost-messages.md)
 - [A reliable subscriber gets neither a message nor a gap](bug-closed-publisher-loses-first-message.md)
 - [Bug: a link that drops most packets from a full queue keeps its estimate, and is called lossy](bug-collapsed-link-is-called-lossy.md)
+- [A complete take lacked the director's voice after her line stalled](bug-complete-take-lacks-directors-voice.md)
 - [`complete_time_us` ignores the clock error](bug-complete-time-ignores-clock-error.md)
 - [`complete_time_us` passes a message whose publication is delayed far more than the previous one's](bug-complete-time-passes-delayed-message.md)
 - [the complete time passes a capture that is published later](bug-complete-time-passes-unpublished-capture.md)
@@ -52,8 +54,10 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [Smaller false or missing statements of the dashboard](bug-dashboard-small-false-statements.md)
 - [a revoked viewer gets data after a cut or a restart](bug-data-overtakes-revocation-list.md)
 - [A dead edge raised no problem](bug-dead-edge-raises-no-problem.md)
+- [A button of the viewer's details moved under the pointer](bug-details-buttons-move-under-pointer.md)
 - [a director cannot hear Talk from her own site](bug-director-cannot-hear-own-site.md)
 - [one stall of her browser mutes the director for minutes](bug-director-is-mute-after-browser-stall.md)
+- [A director is not told that a studio cannot hear her](bug-director-is-not-told-of-unheard-voice.md)
 - [The director's page gave wrong feedback, or none](bug-director-page-feedback.md)
 - [images that one directory lacks put a rig out of step](bug-directory-gap-shifts-camera.md)
 - [a directory whose images decode slowly loses them without a warning](bug-directory-skips-images-silently.md)
@@ -62,6 +66,7 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [`doctor` said "off the air" just after `air on`](bug-doctor-contradicts-air-on.md)
 - [Bug: spectators who join before the show overfill an edge, and never move](bug-early-audience-overfills-edge.md)
 - [a bundle without `revoked_tickets` admits revoked tickets again](bug-edge-bundle-without-list-readmits-tickets.md)
+- [Subscribers behind edges lose reliable messages when the tracks' share is nearly full](bug-edge-catch-up-outgrows-logs.md)
 - [An edge keeps an origin whose packets reach no other site](bug-edge-keeps-origin-that-reaches-no-site.md)
 - [An edge keeps a parent that has stopped feeding it](bug-edge-keeps-parent-that-stopped-feeding.md)
 - [Bug: an edge with room refuses newcomers or streams, because one thread's share is used up](bug-edge-limits-are-split-among-threads.md)
@@ -76,6 +81,7 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [ended tracks use up a wildcard subscriber's limit](bug-ended-tracks-stay-subscribed.md)
 - [A flipped bit in the `.epochs` file yielded a false gap](bug-epoch-file-has-no-checksum.md)
 - [An event kept the description of the recovery](bug-event-keeps-figures-of-recovery.md)
+- [A new reliable subscriber waited seconds after many publishers had exited](bug-exited-publishers-delay-new-subscriber.md)
 - [After an outage of over 65 s, a reliable subscription skipped a publisher's first messages without a gap](bug-expired-subscription-skips-first-messages.md)
 - [`export` hid gaps and the end of the take](bug-export-hides-gaps.md)
 - [`export` was silent about the gaps that a take only counts](bug-export-hides-unlisted-gaps.md)
@@ -86,19 +92,23 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [A failed rename left a part of an exported directory](bug-failed-rename-leaves-part-of-export.md)
 - [An outage at a site that only watches failed the take](bug-fault-at-viewing-site-fails-take.md)
 - [Firefox freezes at Play on the take page](bug-firefox-deadlocks-on-output-latency.md)
+- [In Firefox, a director's tone exceeded the voice track's rate](bug-firefox-voice-exceeds-track-rate.md)
 - [Bug: a fixed structured-light camera is reported as moved](bug-fixed-camera-is-reported-as-moved.md)
 - [A full connection table stalled the listener](bug-full-connection-table-stalls-listener.md)
 - [The dashboard blamed a full downlink on other studios](bug-full-downlink-is-blamed-on-links.md)
 - [Full downlinks overflow, and lose frames of every layer](bug-full-downlinks-overflow.md)
 - [Bug: a full edge redirects the link to a dead edge](bug-full-edge-redirects-to-dead-edge.md)
+- [A full or stalled edge raised no problem](bug-full-or-stalled-edge-raises-no-problem.md)
 - [A stalled gateway lost its browsers' demand](bug-full-task-queue-loses-browser-demand.md)
 - [ticket ids after a line's first comma are silently not revoked](bug-further-ticket-ids-on-line-stay-valid.md)
 - [Bug: a viewer that never gets a key frame in time breaks the other streams' chains](bug-futile-key-frames-break-other-chains.md)
 - [After many restarts, `air off` named a gateway that had stopped gracefully](bug-graceful-stop-is-forgotten-after-many-restarts.md)
 - [A load balancer's health check got 403](bug-health-check-is-refused-for-its-host.md)
 - [A full edge's `/healthz` and first refusals waited behind the retries](bug-health-checks-wait-behind-handshakes.md)
+- [Bug: a foot whose ankle is hidden is removed](bug-hidden-foot-is-removed.md)
 - [an exception discards a viewer hub's inputs](bug-hub-continues-without-its-inputs.md)
 - [a hung driver behind a shell script is never replaced](bug-hung-driver-behind-script.md)
+- [Bug: idle line reported full](bug-idle-line-reported-full.md)
 - [Bug: ordinary image files are misread or refused](bug-image-files-are-misread-or-refused.md)
 - [Bug: with independent sites, `viewcast viewer` alternates between cameras during a view change](bug-independent-viewer-alternates-cameras.md)
 - [an inside subscriber gets `withheld` after a cut](bug-inside-subscriber-gets-withheld.md)
@@ -111,17 +121,22 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [Bug: keys of an intrinsics file are ignored or refused](bug-intrinsics-keys-are-ignored.md)
 - [Bug: intrinsics of another resolution give wrong points](bug-intrinsics-of-another-resolution.md)
 - [An error in the gateway's file blocks `air off`](bug-invalid-gateway-file-blocks-air-off.md)
+- [Bug: a TIFF file with JPEG compression gives black colours](bug-jpeg-compressed-tiff-is-black.md)
 - [An index of over 64 MiB counted as damage](bug-large-index-is-ignored.md)
 - [Bug: a track stays on a detour whose frames every viewer drops as late](bug-late-detour-looks-timely.md)
 - [the OSC bridge loses cues that should wait their turn](bug-late-messages-bypass-track-rate.md)
 - [A reliable subscriber that polled late lost messages without a gap](bug-late-poll-drops-publishers.md)
 - [Messages that expire before the poll do not make a track lossy](bug-late-poll-loss-is-not-reported.md)
 - [`--learn-room` refused a FIFO whose writer ended within 8 s](bug-learn-room-refuses-short-fifo.md)
-- [a person during `--learn-room` erases the dancers](bug-learned-room-keeps-passer-by.md)
+- [Bug: a person during `--learn-room` erases the dancers](bug-learned-room-keeps-passer-by.md)
+- [Bug: `--learn-room` erases a person who stays in one place](bug-learned-room-keeps-still-person.md)
 - [A camera of `camera_count` that never started was not missed](bug-listed-camera-is-not-missed.md)
+- [A dashboard that was opened as `localhost` did not fail over](bug-localhost-dashboard-misses-sibling.md)
 - [A long gap stalled a reliable subscription that had no live packets](bug-long-gap-stalls-subscription-without-live-route.md)
 - [A damaged MP3 file, or a WAV file of over 4 GiB, was cut short without a message](bug-long-or-damaged-piece-is-cut-short.md)
 - [An outage of 10 minutes or a power cut hid a publisher's last messages, without a gap](bug-long-outage-or-power-cut-hides-last-messages.md)
+- [A dip of several seconds behind a short queue blanks the viewer after it has ended](bug-long-uplink-dip-blanks-viewer.md)
+- [Longer routes with heavy loss refuse a track that fits](bug-longer-lossy-routes-refuse-track.md)
 - [Longer routes are taken for a full downlink](bug-longer-routes-raise-downlink-headroom.md)
 - [a gap is `lost` although another gateway has the messages](bug-lost-gap-ignores-other-caches.md)
 - [`merge` dropped audio after a read error](bug-merge-drops-audio-after-read-error.md)
@@ -166,24 +181,32 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [The page showed no take while one was being recorded](bug-page-misreports-the-take.md)
 - [a page resends an off-air command as on-air data](bug-page-resends-off-air-command.md)
 - [The page sends a new token to a removed gateway, and forgets the other edges](bug-page-sends-new-token-to-removed-gateway.md)
+- [A page whose own edge is down does not learn why another refuses it](bug-page-without-own-edge-hides-refusal.md)
 - [URLs with a proxy's path prefix were refused](bug-path-prefix-is-refused.md)
 - [a stalled OSC bridge sends off-air cues to the other studios](bug-paused-osc-bridge-leaks-off-air-cues.md)
+- [An AIFF file that was written to a pipe was refused](bug-piped-aiff-file-is-refused.md)
 - [`plan --spectators` recommended more edges than a space can have](bug-plan-recommends-too-many-edges.md)
 - [A restarted player drops all its waiting commands](bug-player-restart-drops-waiting-commands.md)
+- [Bug: a PNG file whose colour profile is damaged is refused](bug-png-with-damaged-profile-is-refused.md)
 - [the C# receiver shows a stream's last points for good once its frames are undecodable](bug-point-cloud-receiver-freezes-undecodable-stream.md)
+- [Behind a proxy, the dashboard's `off` did not go to the sibling](bug-proxied-dashboard-off-does-not-fail-over.md)
 - [a ticket key that was replaced after a public show could return](bug-public-show-hides-withdrawn-ticket-key.md)
 - [Quoted ids in `revoked_tickets` revoked nothing](bug-quoted-ticket-ids-revoke-nothing.md)
 - [`record` accepted the loss of a stream's first 3 s](bug-record-accepts-late-start-of-running-camera.md)
 - [The Record button moves under the pointer](bug-record-button-moves-under-pointer.md)
 - [`record` counted an exited publisher's fetched messages as lost](bug-record-counts-fetched-message-as-lost.md)
+- [`record` lacked the first 0.5 s of music that was playing](bug-record-lacks-playing-music.md)
 - [`record` with a wildcard missed an outage in which the site's gateway restarted](bug-record-wildcard-misses-outage-with-restart.md)
 - [`record` with a wildcard missed an outage of up to 5 s](bug-record-wildcard-misses-short-outage.md)
+- [A wrong clock of the recording machine shifted replayed cues](bug-recorder-clock-shifts-replayed-cues.md)
 - [Recorders followed different takes](bug-recorders-follow-different-takes.md)
+- [A refused installation left a file with which `air off` failed](bug-refused-installation-breaks-air-off.md)
 - [A refused WAV export left 4.3 GB](bug-refused-long-wav-export-leaves-file.md)
 - [Refused spectators are told `unreachable` or `site_down`](bug-refused-spectators-read-unreachable.md)
 - [Refused spectators repeat their handshakes every 2 s, however many they are](bug-refused-spectators-retry-every-2-s.md)
 - [a track that overloads the uplink is refused on one link after another](bug-refused-track-overloads-uplink-through-relays.md)
 - [Bug: `viewcast_edge_refused_viewers_total` stays 0](bug-refused-viewers-metric-stays-zero.md)
+- [A relay without edges had the notice that it is off the air](bug-relay-has-off-air-notice.md)
 - [a relayed site never fetches the last messages of a publisher that has exited](bug-relayed-subscriber-loses-last-messages.md)
 - [a reliable subscriber never learns of a short-lived publisher](bug-reliable-subscriber-misses-short-lived-publisher.md)
 - [A reliable subscriber gets nothing over a route that exceeds the deadline](bug-reliable-subscriber-on-slow-route-gets-nothing.md)
@@ -191,15 +214,18 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [A reload with a long list of revoked tickets stopped all frames](bug-reload-of-long-ticket-list-stops-frames.md)
 - [The warning for a removed edge or gateway names the wrong credential](bug-removed-machine-keeps-access.md)
 - [`takes/on-air/` holds messages from an off period](bug-repair-lacks-private-mark.md)
+- [A closed publisher's late messages were lost, some without a gap](bug-repaired-last-messages-are-not-listed.md)
 - [A program gets each cue twice](bug-replaced-bridge-duplicates-cues.md)
 - [A recorder on a spare disk repeated its site's part number](bug-replacement-recorder-repeats-part-number.md)
 - [Replayed cues leave early](bug-replay-sends-timed-cues-early.md)
 - [Replaying a take stopped the take that was being recorded](bug-replayed-cues-stop-live-take.md)
 - [Saving the shop's public key with other line ends ended every spectator's session](bug-resaved-ticket-key-ends-sessions.md)
+- [A successor's resent track messages overfill a downlink](bug-resent-messages-fill-downlink.md)
 - [a restarted OSC bridge drops its timed cues, and a restarted player its position](bug-restart-drops-cues-and-music-position.md)
 - [A restart after 10 minutes off the air dropped a `withheld` gap](bug-restart-off-air-drops-withheld-gap.md)
 - [a gateway does not start after an installation with `--restart`](bug-restart-with-unreadable-file-stops-gateway.md)
 - [a restarted OSC bridge judged its stored cues by the machine's clock](bug-restarted-bridge-ignores-space-clock.md)
+- [One gateway's restart gave reliable subscribers a gap for a message that never existed](bug-restarted-gateway-invents-track-gap.md)
 - [A restarted gateway misdates repaired messages](bug-restarted-gateway-misdates-repaired-messages.md)
 - [A restarted gateway listed two publishers of a track in the wrong order](bug-restarted-gateway-swaps-epochs.md)
 - [A restarted player is paused at a later position](bug-restarted-player-pauses-at-wrong-position.md)
@@ -211,6 +237,7 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [A publisher that returns after a temporary replacement gets no repairs](bug-returned-publisher-is-never-repaired.md)
 - [a browser's revocation check fails open](bug-revocation-check-fails-open.md)
 - [a rig file with one of the two volume keys is refused](bug-rig-file-requires-both-volume-keys.md)
+- [The documented rollback to 0.4.0 left gateways that could not start](bug-rollback-to-0.4.0-fails.md)
 - [Every take raised a warning about its recorder](bug-running-take-raises-false-warning.md)
 - [a machine's second RealSense never opens](bug-second-realsense-never-opens.md)
 - [A second recorder at a site doubled every frame and the sound](bug-second-recorder-duplicates-frames.md)
@@ -220,11 +247,16 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [A silent connection to an edge never timed out](bug-silent-standby-never-times-out.md)
 - [`viewcastsink` takes the arrival times of a source behind a mixer as exact](bug-sink-misses-source-behind-mixer.md)
 - [A reliable subscriber gets neither messages nor a gap for a publisher that its site has forgotten](bug-site-forgets-exited-publishers.md)
+- [A link with a site's token was rejected at the end of a sentence](bug-site-token-link-keeps-full-stop.md)
 - [A message that was fetched late had a capture time outside its stated error](bug-skewed-oscillator-misdates-repaired-messages.md)
+- [A browser on a slow line lost streams that fit, for up to 8 s](bug-slow-browser-loses-streams-after-probe.md)
 - [A browser keeps a slow edge, and an edge needs 4 to 8 s to leave a slow parent](bug-slow-edge-or-parent-is-kept.md)
 - [At 0.1 frames per second, every take was incomplete](bug-slow-frame-rate-fails-every-take.md)
 - [Bug: key frames that a thin uplink makes late are refused as `unreachable`](bug-slow-key-frames-are-called-unreachable.md)
-- [A full source evicts a camera's only copy for another camera's second one](bug-source-evicts-only-copy-of-tree.md)
+- [Bug: schedules that miss the recovery within 1 s, by cause (open)](bug-slow-recoveries-by-cause.md)
+- [Bug: a slow renderer gets only a lower rank](bug-slow-renderer-loses-top-rank.md)
+- [A takeover took over 1 s in a large space](bug-slow-takeover-in-large-space.md)
+- [A full source evicts a camera's only copy for another camera's second one (open)](bug-source-evicts-only-copy-of-tree.md)
 - [A source in a container hung after Ctrl-C or SIGTERM](bug-source-in-container-hangs-after-signal.md)
 - [A spectator stays on an edge that no longer receives its packets](bug-spectator-stays-on-edge-after-one-way-cut.md)
 - [Bug: the stage is ignored if a ranking spells the site in another letter case](bug-stage-ignored-for-other-letter-case.md)
@@ -233,6 +265,7 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [A restarted publisher overtakes its predecessor if the standby admits it first](bug-standby-epoch-precedes-running-one.md)
 - [other sites miss the first message of a returning publisher](bug-standby-packet-overtakes-admission.md)
 - [A disk error of a take that `start` ended was reported nowhere](bug-start-hides-disk-error-of-earlier-take.md)
+- [A browser's statuses filled its slow line](bug-status-fills-slow-browser-line.md)
 - [The tally light and the list of watchers deny the audience](bug-status-omits-audience.md)
 - [The status omits a full state directory](bug-status-omits-full-state-disk.md)
 - [A gateway's status requests blocked its browsers' frames](bug-status-requests-block-browser-frames.md)
@@ -246,8 +279,9 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [After a recorder's machine was suspended, no studio could stop the take](bug-suspended-recorder-undoes-take-stop.md)
 - [a failed fsync deletes credentials that the ledger lists](bug-sync-error-deletes-issued-credentials.md)
 - [A take was complete although a recorder had missed a whole track](bug-take-ignores-outage-of-recorder-without-cameras.md)
+- [A take lacked a timed cue that was sent over 2 s before it](bug-take-lacks-cue-sent-long-before.md)
 - [A take lacks the first 0.4 s of its music, and is `complete`](bug-take-lacks-opening-of-music.md)
-- [A take without a gracefully stopped studio is complete](bug-take-omits-gracefully-stopped-studio.md)
+- [A take without a gracefully stopped studio was complete](bug-take-omits-gracefully-stopped-studio.md)
 - [A take was complete without a studio that runs a recorder](bug-take-omits-unreachable-studio-with-recorder.md)
 - [The take page called a take with a damaged chunk complete](bug-take-page-calls-damaged-take-complete.md)
 - [The take page's command exported another view](bug-take-page-command-shows-other-view.md)
@@ -255,6 +289,7 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [`take start` reported gaps in a complete take](bug-take-start-reports-false-gaps.md)
 - [`take stop` exits with 0, although the part is not on the disk](bug-take-stop-confirms-deleted-part.md)
 - [Talk cannot be switched on after her gateway dies](bug-talk-needs-dead-gateway.md)
+- [`ticket` signed tickets for a show that no edge can have](bug-ticket-accepts-invalid-show.md)
 - [The opening of a piece is not heard](bug-timed-load-cuts-opening-of-piece.md)
 - [a timed OSC take command from the off period is published as on-air data](bug-timed-osc-take-command-leaves-studio.md)
 - [TLS records exceeded the negotiated length, and alerts were not sent](bug-tls-records-exceed-negotiated-length.md)
@@ -262,7 +297,10 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [A track that stops just before a take makes it incomplete](bug-track-stopped-before-take-fails-it.md)
 - [New tracks and repeated track requests stalled a frame loop](bug-track-subscriptions-stall-frame-loop.md)
 - [Bug: copies move from relay to relay for ever on thin uplinks](bug-transits-seem-faster-than-holders.md)
+- [Bug: the reported tree of a layer had a loop](bug-tree-status-has-a-loop.md)
+- [An unoptimized `viewcast` crashed in `init` and `bundle`](bug-two-classes-share-a-name.md)
 - [A loss after 100 withheld gaps left a take complete](bug-unlisted-loss-leaves-take-complete.md)
+- [Bug: images named by seconds and unpadded nanoseconds play out of order](bug-unpadded-nanoseconds-reorder-images.md)
 - [a TLS key that the service cannot read stops a running gateway](bug-unreadable-tls-key-stops-gateway.md)
 - [A recorder resumed a take whose stop it could not store](bug-unstored-stop-resumes-take.md)
 - [A signed ticket with another `typ`, or a large claim, was refused](bug-valid-tickets-are-refused.md)
@@ -270,6 +308,7 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [Bug: `viewcast viewer` writes undecodable frames of a depth camera](bug-viewer-writes-undecodable-rgbd-layer.md)
 - [Bug: an idle edge refuses every newcomer for bandwidth while its audience waits with sound](bug-waiting-audience-with-sound-fills-idle-edge.md)
 - [A take command from off the air left the studio if it waited for its gateway](bug-waiting-take-command-leaves-studio.md)
+- [Walls followed the director who began to lead later](bug-walls-follow-later-director.md)
 - [Bug: one newcomer with a wide view ends spectators who were admitted before it](bug-wide-newcomer-ends-admitted-spectators.md)
 - [Bug: a viewer on the studio's busy Wi-Fi is charged to the uplink](bug-wifi-viewer-is-charged-to-the-uplink.md)
 - [`record` with a wildcard misses an outage of 2 to 3.2 s](bug-wildcard-recording-misses-idle-link-outage.md)
