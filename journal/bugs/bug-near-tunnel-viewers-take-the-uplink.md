@@ -14,4 +14,6 @@ upper layers before, with a mean of 68%, and all of them afterwards. A lower lim
 **Cost.** A viewer on a busy Wi-Fi in another subnet is charged to the uplink, as in 0.5.0, unless that Wi-Fi is faster than the uplink. `local_networks` avoids that. A tunnel's
 viewer is uncharged until its first frames have measured its path.
 
-**Test.** `AdmissionTest.ViewersBehindANearTunnelTakeNoLayerFromAnotherStudio`.
+**Still open.** Another independent tester (a model) showed that this takes 6 to 9 s or more for viewers that join through a tunnel of 2 ms. It had no attempt.
+
+**Tests.** `NearTunnelTest`, whose expected failure gets 84% of the upper layers.

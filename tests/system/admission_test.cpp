@@ -195,24 +195,37 @@ TEST_F(AdmissionTest, AViewerOnABusyWifiIsNotChargedToTheUplink) {
   for (const char* stream : {"a/0", "a/1", "a/2"}) EXPECT_EQ(count_missed_frames("v0", stream, 3, 5.5), 0) << stream;
 }
 
-// Their minimum delays are those of a LAN.
-TEST_F(AdmissionTest, ViewersBehindANearTunnelTakeNoLayerFromAnotherStudio) {
-  scenario_.stream = {.mbps = 2, .layers = {{0.2, 0.25}, {1.8, 1}}};
-  scenario_.sites[0].uplink_mbps = 10;
-  add_viewer(scenario_, 1, {"a/0", "a/1", "a/2"});
-  for (int count = 0; count < 3; ++count) {
-    scenario::Viewer& viewer = add_viewer(scenario_, 0, {"a/0", "a/1", "a/2"});
-    viewer.last_hop = {.mbps = 100, .delay_ms = 4, .jitter_ms = 20};
-    viewer.uses_access_line = true;
+// The minimum delays of three viewers of site a are those of a LAN.
+class NearTunnelTest : public AdmissionTest {
+ protected:
+  // Returns the share of its upper layers that a viewer of site b gets from 5 to 11 s.
+  double measure_upper_layer_share(double delay_ms, double join_time_s) {
+    scenario_.stream = {.mbps = 2, .layers = {{0.2, 0.25}, {1.8, 1}}};
+    scenario_.sites[0].uplink_mbps = 10;
+    add_viewer(scenario_, 1, {"a/0", "a/1", "a/2"});
+    for (int count = 0; count < 3; ++count) {
+      scenario::Viewer& viewer = add_viewer(scenario_, 0, {"a/0", "a/1", "a/2"});
+      viewer.last_hop = {.mbps = 100, .delay_ms = delay_ms, .jitter_ms = 20};
+      viewer.uses_access_line = true;
+      if (join_time_s > 0) viewer.rankings.front().time_s = join_time_s;
+    }
+    run_scenario(12);
+    int64_t upper_layer_count = 0;
+    for (const history::ViewerEvent& event : get_events("v0")) {
+      const auto* instant = std::get_if<history::Instant>(&event.detail);
+      if (instant == nullptr || event.time < 5s || event.time >= 11s) continue;
+      for (const history::DeliveredFrame& frame : instant->frames) upper_layer_count += std::ssize(frame.upper_digests);
+    }
+    return static_cast<double>(upper_layer_count) / (3 * 6 * scenario_.stream.fps);
   }
-  run_scenario(12);
-  int64_t upper_layer_count = 0;
-  for (const history::ViewerEvent& event : get_events("v0")) {
-    const auto* instant = std::get_if<history::Instant>(&event.detail);
-    if (instant == nullptr || event.time < 5s || event.time >= 11s) continue;
-    for (const history::DeliveredFrame& frame : instant->frames) upper_layer_count += std::ssize(frame.upper_digests);
-  }
-  EXPECT_GE(upper_layer_count, 0.98 * 3 * 6 * scenario_.stream.fps);
+};
+
+TEST_F(NearTunnelTest, ItsViewersTakeNoLayerFromAnotherStudio) {
+  EXPECT_GE(measure_upper_layer_share(4, 0), 0.98);
+}
+
+TEST_F(NearTunnelTest, ExpectedFailureItsJoiningViewersTakeLayersFromAnotherStudio) {
+  EXPECT_LT(measure_upper_layer_share(2, 5), 0.98);
 }
 
 TEST_F(AdmissionTest, AReducedUplinkLeavesNoDetour) {
