@@ -30,7 +30,11 @@
   frames. It is now the least of the last three, which a pause does not raise either. Leaving room only for a second
   instant of the same size gave 60 to 140, because a third stream's key frame then broke the chain.
 - **Cost.** Such an application gets fewer frames of its lower ranks: 30 and 10 inter-coded ones, or 68 instead of 120
-  intra-coded ones. An application that keeps up is not affected.
+  intra-coded ones. One that needs 100 ms for any instant loses a quarter of its lowest ranks' frames in one short
+  run, and gains nothing, probably while playout tries each frame count.
+- **Regression,** found by an independent tester (a model). Four slow instants in a row cost a fast application up to 11%
+  of its last rank, although no frame would have expired. Omissions now start only after an expiry
+  (`SlowRendererTest.AFewSlowInstants*`).
 - **Tests.** `SlowRendererTest.ASlowDecoder*` and `.IntraCodedLowerRanksOfASlowDecoder*`, whose 30 cases fail without the
   fix. They replace the real-time case `slow_decoder_favours_lower_ranks`, and require 90% of all frames instead of 70% of
   the highest count.

@@ -32,6 +32,12 @@ class BacklogMonitor {
   [[nodiscard]] bool is_overloaded(TimePoint now, Duration tick_period) const {
     return processing_time_ > tick_period && now - expiry_time_ < kExpiryLifetime;
   }
+  // Lower ranks were omitted to prevent an expiry.
+  void record_shedding(TimePoint now) { shedding_time_ = now; }
+  // A few slow instants that let no frame expire justify no shedding.
+  [[nodiscard]] bool is_shedding_allowed(TimePoint now) const {
+    return now - std::max(expiry_time_, shedding_time_) < kExpiryLifetime;
+  }
   // The least time that the last three instants of frame_count frames took; 0 if there were fewer.
   [[nodiscard]] Duration get_processing_time(size_t frame_count) const {
     return frame_count < times_by_frame_count_.size() ? std::ranges::min(times_by_frame_count_[frame_count]) : 0us;
@@ -49,6 +55,7 @@ class BacklogMonitor {
   Duration processing_time_{};             // The smoothed time from an instant to the next poll.
   std::vector<RecentTimes> times_by_frame_count_;
   TimePoint expiry_time_ = kDistantPast;
+  TimePoint shedding_time_ = kDistantPast;
 };
 
 }  // namespace viewcast

@@ -76,7 +76,7 @@ class Playout {
   // Whether an overloaded application would process `plan` while the key frame that a higher rank awaits is queued.
   [[nodiscard]] bool delays_higher_rank(TimePoint now, const Timeline& timeline, const InstantPlan& plan) const;
   // Removes the lowest ranks from `plan` if the application would otherwise let a higher rank's chain expire.
-  void shed_lower_ranks(TimePoint now, InstantPlan& plan) const;
+  void shed_lower_ranks(TimePoint now, InstantPlan& plan);
   std::optional<InstantPlan> plan_due_tick(TimePoint now, Timeline& timeline);
   std::optional<InstantPlan> plan_next_instant(TimePoint now);
   std::optional<ViewerEvent> poll_tick(TimePoint now);

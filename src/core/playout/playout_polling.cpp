@@ -126,12 +126,12 @@ bool Playout::delays_higher_rank(TimePoint now, const Timeline& timeline, const 
   });
 }
 
-void Playout::shed_lower_ranks(TimePoint now, InstantPlan& plan) const {
+void Playout::shed_lower_ranks(TimePoint now, InstantPlan& plan) {
   const Duration period = settings_.tick_period;
   // This instant makes the next one excess_time older. That one may hold all streams, because a stream that starts or
   // is overdue is never removed.
   const Duration excess_time = backlog_monitor_.get_processing_time(plan.delivered.size()) - period;
-  if (excess_time <= 0us) return;
+  if (excess_time <= 0us || !backlog_monitor_.is_shedding_allowed(now)) return;
   const Duration next_excess_time =
       std::max(excess_time, backlog_monitor_.get_processing_time(live_streams_.size()) - period);
   if (now + excess_time + next_excess_time + wakeup_.get_margin() + kSchedulingMargin <= plan.tick.useful_expiry_time)
@@ -144,6 +144,7 @@ void Playout::shed_lower_ranks(TimePoint now, InstantPlan& plan) const {
     PlayoutStream* stream = plan.delivered.back();
     const StatusReporter& reporter = stream->reporter;
     if (reporter.is_refused() || !reporter.is_next_frame_expected(now)) return;
+    backlog_monitor_.record_shedding(now);
     std::erase_if(plan.status_changes, [stream](const StatusChange& change) { return change.stream == stream; });
     if (!reporter.get_record().is_refused())
       plan.status_changes.push_back({.stream = stream, .status = reporter.describe_missing_frame(now)});

@@ -90,6 +90,15 @@ TEST_P(SlowRendererTest, ADecoderThatKeepsUpLosesNoFrame) {
   for (const char letter : {'A', 'x', 'y'}) EXPECT_EQ(count_frames(letter), kEndTick - kFirstCountedTick) << letter;
 }
 
+TEST_P(SlowRendererTest, AFewSlowInstantsThatLetNoFrameExpireOmitNoRank) {
+  set_render_time(10ms);
+  const TimePoint start_time = get_tick_time(kFirstCountedTick + kKeyframeInterval) + 100ms;
+  schedule_action(start_time, [this](TimePoint) { set_render_time(105ms); });
+  schedule_action(start_time + 400ms, [this](TimePoint) { set_render_time(10ms); });
+  run_view_with_distant_top_rank(kKeyframeInterval);
+  for (const char letter : {'A', 'x', 'y'}) EXPECT_EQ(count_frames(letter), kEndTick - kFirstCountedTick) << letter;
+}
+
 INSTANTIATE_TEST_SUITE_P(KeyframeOffsets, SlowRendererTest, testing::Range(0, kKeyframeInterval));
 
 }  // namespace
