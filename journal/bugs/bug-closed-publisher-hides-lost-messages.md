@@ -14,3 +14,6 @@
 - **Tests:** `test_closing_a_publisher_without_a_gateway_ends`, `test_a_script_that_never_closes_its_publisher_*` and `test_live_audio_that_reaches_no_gateway_fails`.
 - **Open:** A C or C++ program that does not call the function learns nothing, and Python keeps the exit code 0 after an error at exit. A publisher
   that crashes before it reaches a gateway leaves no trace: `ExpectedFailureAPublisherThatCrashesWithoutAGatewayYieldsNoGap`.
+
+Another independent tester (a model) found that Python's `close` neither waited nor raised in an `atexit` handler that was registered before the client. It called a
+`weakref.finalize` object, which does nothing once Python has run those at exit. `close` now flushes directly. Test: `test_closing_in_an_exit_handler_that_precedes_the_client_reports_the_loss`.

@@ -136,6 +136,14 @@ class TrackTest(SiteTestCase):
         self.assertEqual(wait_until(self.subscriber.poll_message, str).payload, b"go")
         self.assertIn("no gateway has acknowledged", run_program(*command, self.bind_silent_address()).stderr)
 
+    def test_closing_in_an_exit_handler_that_precedes_the_client_reports_the_loss(self):
+        script = (
+            "import atexit, sys, viewcast.tracks as t; atexit.register(lambda: (c.publish_message(b'go'), c.close()));"
+            "c = t.TrackClient(sys.argv[2:], sys.argv[1])"
+        )
+        command = [sys.executable, "-c", script, self.site.get_credential("track-music"), self.bind_silent_address()]
+        self.assertIn("no gateway has acknowledged", run_program(*command).stderr)
+
     def test_live_audio_that_reaches_no_gateway_fails(self):
         connection = ["--gateway", self.bind_silent_address(), "--credential", self.site.get_credential("track-music")]
         command = [EXECUTABLE, "audio", "send", *connection, "--max-capture-delay-ms", "200", "--channels", "1"]

@@ -35,13 +35,19 @@ class UplinkDipTest : public SystemTest {
     }
     start_scenario(25);
     simulation_->run_to_end();
-    double previous_s = start_s + 7 + dip_duration_s;
+    return std::max(find_longest_gap_s(start_s + dip_duration_s, start_s + 7),
+                    find_longest_gap_s(start_s + 7 + dip_duration_s, scenario_.duration_s));
+  }
+
+  double find_longest_gap_s(double start_s, double end_s) {
+    double previous_s = start_s;
     double gap_s = 0;
     for (const Delivery& delivery : list_deliveries("v0", "a/0")) {
+      if (delivery.time_s > end_s) break;
       gap_s = std::max(gap_s, delivery.time_s - previous_s);
       previous_s = std::max(previous_s, delivery.time_s);
     }
-    return std::max(gap_s, scenario_.duration_s - previous_s);
+    return std::max(gap_s, end_s - previous_s);
   }
 };
 

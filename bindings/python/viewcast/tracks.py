@@ -166,8 +166,9 @@ class TrackClient(Client):
         self._result_lock = threading.Lock()
         # Default capture times must reach the library in the order in which they were read.
         self._publish_lock = threading.RLock()
-        # It also runs for a client that is never closed, at the latest at exit. Python then prints its error.
-        self._final_flush = weakref.finalize(self, _flush_handle, self._get_handle(), os.getpid())
+        self._process_id = os.getpid()
+        # It runs for a client that is never closed, at the latest at exit. Python then prints its error.
+        self._final_flush = weakref.finalize(self, _flush_handle, self._get_handle(), self._process_id)
 
     def flush_messages(self) -> None:
         """Waits up to 3 s for a gateway. Raises Error if none knows of the last published messages."""
@@ -175,10 +176,15 @@ class TrackClient(Client):
 
     def close(self) -> None:
         """Flushes the messages, and frees the client even if that raises Error. Later calls raise ValueError."""
+        handle = self._handle
         super().close()
+        # A finalizer cannot be called from a later exit handler.
+        self._final_flush.detach()
         try:
-            self._final_flush()
+            if handle is not None:
+                _flush_handle(handle, self._process_id)
         except _native.Error as error:
+            del handle
             raise error.with_traceback(None) from None  # Its frames would keep the handle alive.
 
     def __exit__(self, *exception: object) -> None:
