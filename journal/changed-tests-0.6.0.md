@@ -144,4 +144,29 @@ Two models that wrote none of the changes read them. Tests that only lost their 
 | The installers' tests | Deliberate widenings pass `--restore-access` | As strict |
 | `reliable_check.cpp` | After a crash of a whole site it accepts a gap of one message | Looser at first. It now accepts one for each publisher, as the reviewer asked |
 | `EdgeBundlesTest.AnAudienceAdds*` | The origin's gateway bundles change | Exact, but **E13 is weaker** |
-| `removed_camera_stays_offline`, `restart_forgets_dead_camera` | The first starts its listed camera; the second removes the list | No verdict |
+| `removed_camera_stays_offline`, `restart_forgets_dead_camera` | The first starts its listed camera; the second removes the list | As strict |
+
+## From 1454b830
+
+Three models that wrote none of the changes read them. Tests that only lost their mark as expected failures, or gained assertions, are omitted.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `browser_reason_omits_slow_link` | **Another workload:** [the 5 Mbps that it states](bugs/bug-status-fills-slow-browser-line.md), without segmentation offload | The old test was wrong. As strict for its bug, but it avoids two conditions that are open bugs, each with an expected failure. It passes on 1454b830 too |
+| `director_test.ts` | Her own track reads "your voice" | As strict; the old text was the bug |
+| `reliable_check.cpp` | A placeholder must have another epoch | Stricter |
+| `test_closing_a_publisher_without_a_gateway_ends` | It requires the error | Stricter |
+| `long_uplink_dip_blanks_viewer` | An expected failure on real processes became a simulator test | Less strict, since it measured only the second dip. It now measures both. The deleted case passed 3 of 3 runs |
+| `slow_decoder_favours_lower_ranks` | The same, as a unit test | A stricter limit, but not on real processes. The deleted case passed 3 of 3 runs |
+| `BumpDetectorTest.ExpectedFailure*` | Another input, in `DepthDriftTest` | It still marks the open bug, but **the old input is no longer tested** |
+| `closed_command_site_fails_takes`, `rejoined_part_repeats_cue` | New, from a tester's scripts | **Weaker than those:** one checks no exit code, and the other passes if the cue is absent |
+| `NearTunnelTest`, the planted bug `released_stream_lingers_forever` | A shared fixture; the same change on moved code | No verdict |
+
+These were judged against 2e04b4ef:
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `air_check.cpp` | `air.stuck` spares a gateway that stays cut from both a sibling and its cameras | As strict for leaks. **Looser for `air.stuck`**, as the manual states. `may_forget_off` still excuses more than the manual (k62) |
+| `take_cue_test.cpp` | Two tests moved to `TakeStateTest` | As strict, except that no test checks the refusal of a negative `age_us` |
+| `cause_oracle.cpp` | The limit of `clock_error` adds twice the longest link of any edge | **Looser for spectators.** An expected failure of `CauseOracleTest` shows it |
+| `ticket_gate_test.cpp` | The refusal of 30 s no longer exists | As strict otherwise. A new test bounds today's 7 s from both sides |
