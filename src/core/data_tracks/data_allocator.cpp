@@ -9,6 +9,8 @@ namespace {
 
 // Longer than a join through another parent takes: a round trip to the source, and a retransmission.
 constexpr Duration kLingerTime = 1s;
+// Per hop, so that a route of four hops delivers 99.9%.
+constexpr double kMaxResidualLossRatio = 0.00025;
 
 // What a neighbour asks of one edge.
 struct Demand {

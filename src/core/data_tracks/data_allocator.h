@@ -16,8 +16,6 @@ namespace viewcast {
 // One for each of two gateways of the receiving site.
 inline constexpr int kMinDataCopyCount = 2;
 inline constexpr int kMaxDataCopyCount = 4;
-// Per hop, so that a route of four hops delivers 99.9%.
-inline constexpr double kMaxResidualLossRatio = 0.00025;
 
 class DataAllocator {
  public:

@@ -147,8 +147,6 @@ void DataSender::send_repair(TimePoint now, PeerId peer, const DataRepair& repai
   Line& line = get_line(peer);
   line.repair_time = now;
   if (entry.kind == PeerKind::kRemoteGateway) site_repair_time_ = now;
-  // Edges cache no gaps, so any spectator can cause them at any time.
-  if (entry.is_edge() && repair.packet) edge_repair_time_ = now;
   const bool yields_to_sites = entry.kind == PeerKind::kViewer && now < site_repair_time_ + kRepairTimeout;
   const Duration max_backlog = yields_to_sites ? kMaxBackupBacklog : kMaxRepairBacklog;
   if (bucket_.get_backlog(now) > max_backlog) return;
@@ -248,25 +246,19 @@ void DataSender::schedule_hop_copies(TimePoint now, const PacketPointer& packet,
   TimePoint earliest_time = now;
   for (size_t index = 0; index < peers.size(); ++index, earliest_time += kCopySpacing) {
     const bool is_first_copy = index == 0 && !is_backup;
-    if (!is_first_copy && is_displaced_by_repairs(now, peers, index)) continue;
+    if (!is_first_copy && is_displaced_by_repairs(now, peers.front(), index)) continue;
     const TimePoint send_time =
         is_first_copy ? hop.schedule_first_copy(now, hop_packet) : hop.schedule_redundant_copy(now, hop_packet, index);
     schedule_copy(now, std::max(send_time, earliest_time), {packet, peers[index]}, update_max_burst(now));
   }
 }
 
-bool DataSender::is_displaced_by_repairs(TimePoint now, std::span<const PeerId> peers, size_t copy_index) {
-  const PeerId peer = peers.front();
+bool DataSender::is_displaced_by_repairs(TimePoint now, PeerId peer, size_t copy_index) {
   const bool is_site = context_.peers.at(peer).kind == PeerKind::kRemoteGateway;
   const bool is_second_copy = is_site && copy_index == 1;
-  if (bucket_.get_backlog(now) <= (is_second_copy ? kMaxSecondCopyBacklog : kMaxBackupBacklog)) return false;
   const TimePoint repair_time = std::max(get_line(peer).repair_time, is_second_copy ? kDistantPast : site_repair_time_);
-  if (now < repair_time + kRepairTimeout) return true;
-  if (now >= edge_repair_time_ + kRepairTimeout) return false;
-  const bool covers_site_fault =
-      is_site && copy_index > 0 &&
-      (peers[copy_index] != peer || context_.transport.get_path_status(peer).loss_ratio > kMaxResidualLossRatio);
-  return !covers_site_fault;
+  return now < repair_time + kRepairTimeout &&
+         bucket_.get_backlog(now) > (is_second_copy ? kMaxSecondCopyBacklog : kMaxBackupBacklog);
 }
 
 void DataSender::schedule_copies(TimePoint now, const PacketPointer& packet) {

@@ -7,8 +7,7 @@
 //
 // The DataHop of each receiver paces the packets, and drops the redundant copies that its line has no room for. While
 // repairs are sent, they take the uplink's share from the backup copies first, and then from their own line's second
-// copies, so a backlog is fetched at least as fast as it was published. An edge's repairs also take it from other
-// lines, except from the copies that cover a site's standby or the losses of its link.
+// copies, so a backlog is fetched at least as fast as it was published.
 #pragma once
 
 #include <deque>
@@ -49,7 +48,7 @@ class DataSender {
   void start_backlog(TimePoint now, const DataTrackId& track);
   // Sends one copy of a packet that has missed its deadline to each site that subscribes here.
   void send_late_sample(TimePoint now, const DataPacket& packet);
-  // Repairs for an outside viewer that is not an edge displace no copy for a site.
+  // Repairs for an outside viewer displace no copy for a site.
   void send_repair(TimePoint now, PeerId peer, const DataRepair& repair);
   // Returns the time of the next call. An active sibling sent its last packet at predecessor_time.
   TimePoint advance(TimePoint now, TimePoint predecessor_time);
@@ -104,8 +103,8 @@ class DataSender {
   void schedule_site_copies(TimePoint now, const PacketPointer& packet, SiteId site, int copy_count);
   // Schedules one copy for each of `peers`, which belong to one hop. On a backup route, the first is redundant too.
   void schedule_hop_copies(TimePoint now, const PacketPointer& packet, std::span<const PeerId> peers, bool is_backup);
-  // Whether the redundant copy for peers[copy_index] must leave the uplink's share to repairs.
-  bool is_displaced_by_repairs(TimePoint now, std::span<const PeerId> peers, size_t copy_index);
+  // Whether the redundant copy with copy_index among those for `peer` must leave the uplink's share to repairs.
+  bool is_displaced_by_repairs(TimePoint now, PeerId peer, size_t copy_index);
   void schedule_backlogs(TimePoint now);
   void record_backlog_packet(const PacketPointer& packet);
   // Returns the backlog of bucket_ past which copies are dropped.
@@ -123,7 +122,6 @@ class DataSender {
   DataLineLimit uplink_limit_;
   LeakyBucket bucket_;
   TimePoint site_repair_time_ = kDistantPast;  // The newest Line::repair_time of links_.
-  TimePoint edge_repair_time_ = kDistantPast;  // Of the last repair for an edge that held a packet.
   int peak_copy_count_ = 0;                    // The allocator's highest total since bucket_ was empty.
   std::map<DataTrackId, Backlog> backlogs_;
   Duration max_route_delay_{};

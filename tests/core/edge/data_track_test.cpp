@@ -100,15 +100,6 @@ class EdgeCatchUpTest : public testing::Test {
   std::vector<TrackScore> edge_scores_;
 };
 
-TEST_F(EdgeCatchUpTest, RepairsDisplaceTheSecondCopiesOfALosslessLinkWithoutAStandby) {
-  run_scenario();
-  EXPECT_EQ(site_score_.latencies.size(), site_score_.published_count);
-  for (const TrackScore& score : edge_scores_) {
-    EXPECT_EQ(score.latencies.size(), score.published_count);
-    EXPECT_EQ(score.violation_count, 0);
-  }
-}
-
 TEST_F(EdgeCatchUpTest, ASiteKeepsTheCopiesForItsStandby) {
   scenario_.sites[1].gateway_count = 2;
   scenario_.events.push_back({12, 5, scenario::GatewayFault{1, 0}});
@@ -123,8 +114,7 @@ TEST_F(EdgeCatchUpTest, ASiteKeepsTheSecondCopiesOfALossyLink) {
 }
 
 // A known issue: expect every message once it is fixed. A backlog that is fetched this slowly outgrows the logs.
-TEST_F(EdgeCatchUpTest, ExpectedFailureTheBacklogGrowsWhileTheSiteNeedsItsSecondCopies) {
-  scenario_.sites[1].gateway_count = 2;
+TEST_F(EdgeCatchUpTest, ExpectedFailureTheBacklogGrows) {
   run_scenario();
   for (const TrackScore& score : edge_scores_) {
     EXPECT_GT(score.latencies.size(), 1000);
