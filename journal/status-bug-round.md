@@ -6,44 +6,87 @@ network card was tested as hardware, and no unit ran under systemd. The [known i
 ## Open, worst first
 
 - **Leaks.** The rest of k3, and a restored disk image on a machine without a newer bundle.
-- **Lost data.** A take is complete without a studio whose gateways were stopped gracefully; it cannot tell that from a studio that is closed. A take lacks a
-  timed cue from over 2 s before it. Someone who stays in one place is learned as the room. `complete_time_us` passes a message whose delay jumps, and
-  [no useful bound exists](bugs/bug-complete-time-passes-delayed-message.md). Messages are missed without a gap if a site loses all its disks, or a publisher never connects.
-- **Caused by fixes,** and kept because the old bug was worse:
-  - A refused browser reads `bandwidth` for 20 to 50 s after its edge has failed. It was 4 s, and C11 allows 2.
-  - A downlink whose routes all lengthen refuses layers for up to 6 s, formerly 60.
-  - FFmpeg refuses AIFF files that were written to a pipe, and PNG files with a damaged colour profile.
-  - A wrong clock on the machine of `record` shifts replayed cues, and a restart of gateways can give a false gap of one message.
-- **A refusal without a cause,** which the checker counts as a safety rule: seed 301391, and one of 30,000 joins.
-- **A loop in a tree,** a safety rule: seed 77001091, also on a4418248. It is not traced, and has no expected failure.
-- **Section 4** is open, apart from the rows below. 4b, 4c, 4d and 4g had no attempt.
-- **Section 5:** the rollback to 0.4.0, k21, the rest of k22, two bridges with one destination, and parts of the manual (section 2 of the user trial).
-- **Section 6:** k60 to k64, and the take tests' 30 runs in a row. [CI omits the sanitizers and fuzzers](ci-on-8-cores.md).
-- **Tests that pass only by their trace.** Ten defects behind them are fixed. [Seven schedules and `RandomForest`](fragile-schedules.md) still flip with packet sizes, and so does
-  `StaleLineEstimateTest`. Fresh schedules did not improve: 9 of 3,000 failed before, and 8 after.
-- Rows of the known issues with "None" have no expected failure.
+- **Lost data.**
+  - Behind edges, a long outage costs reliable messages if the tracks' share is full. [Two attempts](bugs/bug-edge-catch-up-outgrows-logs.md) cost the studios.
+  - A complete take can lack a cue from before its recorder started, or a director's voice while her page was disconnected. A late `load` cuts a piece's opening. These had no attempt.
+  - `--learn-room` erases a person who lies down or leans on a wall. The attempt on the hidden foot failed.
+  - `complete_time_us` passes a message whose delay jumps, and [no useful bound exists](bugs/bug-complete-time-passes-delayed-message.md). Messages are missed without a gap
+    if a site loses all its disks, or a publisher crashes while it has no gateway.
+- **Wrong answers.** Two bridges double a cue (one fix was undone). False or late gaps after a power cut or a long outage. Four stored false causes. A director is not told that a
+  studio cannot hear her, and a page whose own edge is down hides why it is refused; these two had no attempt.
+- **Caused by a fix,** and kept because the old bug was worse: a refused browser reads `bandwidth` for 20 to 50 s after its edge has failed. It was 4 s, and C11 allows 2.
+- **Section 4** is mostly open, and section 6 in part; see the table.
+- **Without an expected failure:** the gaps of a surviving edge's own spectators, intrinsics of an uncommon resolution, and seed 112000437 of `--tracks`. Some rows' tests cover only one of
+  their triggers, and the search's fresh failures of liveness are not stored.
+- **Tests.** [CI omits the sanitizers and fuzzers](ci-on-8-cores.md). [Seven schedules and `RandomForest`](fragile-schedules.md) flip with packet sizes, and so does `StaleLineEstimateTest`.
 
-## Sections 4 and 5, and the rest of 1 and 2
+## Sections 4 to 6, and the rest of 1 and 2
 
 | Family | State | The new testers' finds |
 | --- | --- | --- |
-| Rest of 1 and 2 | Fixed: a copied space file, silent loss after a long outage or a power cut, early gaps for earlier publishers, late polls, and a stalled track's takeover | Two, one of them a regression: fixed |
-| What the speed work broke | The near tunnel is fixed, and longer routes mostly | Not tried |
-| 4a | The top layer above a layer of the auction, the audience's unplanned layers, and the origin's standby are fixed. k33, k39, k41, k46 and k50 are open | One regression, of the standby: fixed. The planner was not tried |
-| 5a dashboard | Fixed, except a relay's notice, `localhost`, a full or stalled edge, and two leads of k25 | The rollback to 0.5.0 broke: fixed |
-| 5b places and colours | Fixed, except k21 and a part of k22 | Not tried, apart from the intrinsics |
-| 5c files | Fixed: FFmpeg decodes all images and music | Several regressions, of which two are open |
-| 5d links, tickets, HTTP | Fixed | Padded tickets were refused: fixed. Damaged links and path prefixes were not tried |
-| 5e manual | `plan` and `doctor` are fixed, and four pages are corrected. The rollback is open | Not tried |
-| 5f pages | Fixed, except the hidden foot of k57. The director's page and the dashboard were not tested behind TLS with delay | None in the viewer and take pages; the others were not tried |
+| Rest of 1 and 2 | Fixed: a copied space file; silent loss after a long outage, a power cut or a publisher's close; a take without a stopped studio or an early cue; an upright person in `--learn-room` | Five, three of them regressions: fixed |
+| What the speed work broke | The near tunnel, except while viewers join; longer routes | Joining viewers: open |
+| 4a | Fixed: the top layer above a layer of the auction, the audience's unplanned layers, the origin's standby, and a loop in the reported tree. k33, k39, k41, k46, k50 and three shared schedules are open, without an attempt | One regression: fixed. 563 checks found no unplanned layer |
+| 4b | Open. k34 is [traced, and its fix cost large spaces](bugs/bug-source-evicts-only-copy-of-tree.md). k38 had no attempt | |
+| 4c | k35 is mostly fixed: a gap of 0.9 s after a dip instead of 3.6 (simulated, on the seeds that guided the fix). [Browsers keep their streams after a probe](bugs/bug-slow-browser-loses-streams-after-probe.md). k36, k37, k40 and k53 had no attempt | One regression: fixed. A downlink behind a large bucket: open |
+| 4d | k32's large space is fixed: blanks of 0.5 to 1 s instead of 1.8 to 3.1 (simulated). [Three seeds are traced](bugs/bug-slow-recoveries-by-cause.md). k27, k28, k31, k43 and k52 had no attempt | None |
+| 4e | [Five false causes](bugs/bug-causes-from-outdated-evidence.md) are fixed, and four are stored. Seed 301391 cannot be told from a shared pause | Not tried |
+| 4f | Open. The attempts on k13 failed, and traced it to probes. k14 to k16 and k54 had none | |
+| 4g | k42 is fixed. k44, k45, k48 and k49 had no attempt | One regression: fixed |
+| 5a dashboard | Fixed, except two leads of k25 | The rollback to 0.5.0, and `off` behind a proxy: fixed |
+| 5b places and colours | Fixed, except parts of k21 and k22 | None |
+| 5c files | Fixed: FFmpeg decodes all images and music | Several regressions, and a kind of TIFF: fixed |
+| 5d links, tickets, HTTP | Fixed | Padded tickets, and a site's token before a full stop: fixed |
+| 5e manual | Fixed. [The rollback](../docs/rollback.md) needs further steps, so its two shared scripts pass only as copies that take them | A non-author followed four pages from a package, with TLS. One step failed, and is corrected |
+| 5f pages | Fixed, except the hidden foot of k57. A tester tried the director's page and the dashboard behind TLS with delay, in both browsers; no test of the project does | Five: three fixed |
+| 6 tests | k60 has a planted case. k61 is mostly restored. The rest of k62, k63 and k64 are open. Nobody has undone each of the 14 fixes to see a test fail | |
+
+CI refused 1454b830 for two cases of slow browsers. [Their causes](bugs/bug-slow-browser-loses-streams-after-probe.md) were the product's, and one case
+[had the wrong workload](bugs/bug-status-fills-slow-browser-line.md).
+
+Five new testers found 20 bugs on 1454b830 and in the fixes since:
+
+| Tester | Finds | Fixed | Open, as expected failures |
+| --- | --- | --- | --- |
+| Core | 5 | 2, one of them a silent loss of reliable messages | The edges' catch-up, a late gap after a power cut, and joining tunnel viewers |
+| Clients | 6 | 5 | A director's unheard voice |
+| Operator | 3 | 2 | A page's hidden refusal |
+| Two, of the fixes | 6, four of them regressions | 5 | A downlink behind a large bucket |
+
+The core's tester recorded 24 runs with 1,744 faults, on 1454b830 and 03515810. It found no violation of the four promises in 518,205 frames. The machine was too busy for most
+checks of recovery times.
+
+Searches on 330d84b0:
+
+| Search | Failed | Rules |
+| --- | --- | --- |
+| 10,000 from seed 111000001 | 16 | No safety rule. 1 false reason, 4 slow recoveries, 1 lasting refusal, 10 low qualities |
+| `--tracks`, 10,000 from seed 112000001 | 1 | `reliable.start`, a safety rule: a message or gap from 7 s before the subscription, after a one-way cut of 73 s. 1454b830 fails it too |
+
+On 4c389127, whose C++ source is the final one, the steps `address` and `thread` found no error of memory or threads. The tests of chrony were skipped there.
+
+Three alternating pairs on 32 cores, in the order of the runs. No run violated a promise. The host withheld 17 s of CPU time in the last run, which delivered only 92% of the upper layers.
+The edge's median is 16% lower, which is not traced. It was 1% higher in the comparison below.
+
+| | 2e04b4ef | 45fa20bf |
+| --- | --- | --- |
+| `studio_day`, quality | 0.643, 0.644, 0.639 | 0.640, 0.644, 0.642 |
+| `gateway_crash`, longest blank, ms | 365, 463, 371 | 370, 388, 440 |
+| 1,250 browsers on one core, Gbit per CPU-second | 6.22, 5.51, 6.59 | 5.24, 5.76, 4.47 |
+| all processes, CPU-seconds | 558, 581, 547 | 580, 578, 592 |
+
+Other costs: every take is incomplete while a listed studio is closed. Closing a publisher without a gateway takes 3 s, and then fails. A slow decoder gets fewer frames of its lower ranks.
+A browser whose delay swings by 100 ms loses up to 4 points of its top rank (modelled). Behind a large token bucket that stays slow, streams are granted in vain 2.7 times as often.
+
+## Up to 1454b830
 
 Three new general testers found 19 bugs on a4418248:
 
 | Tester | Finds | Fixed | Open, as expected failures |
 | --- | --- | --- | --- |
 | Core | 4, in reliable tracks | 4 | |
-| Clients | 12, in the player, the bridge, takes and replay | 11. Their first fixes had eight regressions, of which one is open | Two bridges double a cue; that fix was undone |
-| Operator | 3 | 2 | A take without a gracefully stopped studio |
+| Clients | 12, in the player, the bridge, takes and replay | 11. Their first fixes had eight regressions | Two bridges double a cue; that fix was undone |
+| Operator | 3 | 3 | |
 
 The core's tester recorded 16 runs with 595 faults on a4418248, with edges, chronyd and skew. It found no violation of the four promises in 182,724 frames. Another
 tester repeated one run on 4b0d1a01: 43 faults and 16,320 frames, without a violation. One of three runs on 744f9408 had 8 gaps of frames and 3 of tracks, beside 99
@@ -78,8 +121,8 @@ The 12 scripts of section 3 pass on 0e45a7ba, and so do their controls (one run 
 | 3a [admission](edge-admission.md) | Fixed. Open: a line that is slower than `uplink_mbps`, and up to 11% of native viewers' layer 0 | Four regressions: fixed |
 | 3b [other work](handshake-scheduling.md) | Fixed, with Review 3, 5, 8 and 9, and k26 for 1,000 browsers. k29 is untouched, and the access check still visits every session | None; the order between addresses was not tried |
 | 3c [retries](browser-retries.md) | Fixed, with the three one-way cuts. k30 is improved | Browsers on a stalled machine changed edges; its fix has only a unit test |
-| 3d [downlinks](downlink-headroom.md) | Traced and halved | One regression: open |
-| The core's ten fixes | See above | One regression: open |
+| 3d [downlinks](downlink-headroom.md) | Traced and halved | One regression: fixed later |
+| The core's ten fixes | See above | One regression: fixed later |
 | Remaining leaks and lost data | `air off --camera`, older space files, forgotten publishers, and cut music files are fixed | Ten, most of them regressions: fixed, without a further tester |
 
 | Target | Result | What stands in the way |
@@ -98,7 +141,7 @@ The 12 scripts of section 3 pass on 0e45a7ba, and so do their controls (one run 
 The tables of where the time goes are for [the audience](where-the-time-goes.md#the-table-for-060), [`studio_day`](where-the-time-goes-studio-day.md) and [`dancer_day`](where-the-time-goes-studios.md).
 
 Three alternating pairs of `bench/audience/run_audience.py` on 32 idle cores, in the order of the runs. No run violated a promise. The commands are in
-[the manual](../docs/public-show.md#overload).
+[the manual](../docs/benchmarks.md#overload).
 
 | | 2e04b4ef | 0e45a7ba |
 | --- | --- | --- |
@@ -141,17 +184,17 @@ All 27 scripts of section 1 and all 54 of section 2 pass on d7c4a10a, and so do 
 | 1e `air off` | Fixed, with k1 as decided and k9 | Three: two fixed; a replaced certificate needs a reload first |
 | 1f watchers | Fixed | None; only read, and tried by its scripts |
 | 1g tickets | Fixed; k7 was already | None |
-| 2a reliable tracks | Fixed, with the remainder above | Three: fixed. A slower first message after hundreds of exits is open |
+| 2a reliable tracks | Fixed, with the remainder above | Three: fixed. So is a slower first message after hundreds of exits |
 | 2b [backlogs](repair-backlog.md) | Fixed | Three, one of which failed a control: fixed |
 | 2c [take state](take-state.md), 2d [verdict](take-verdict.md) | Fixed. Both have a seeded property test; the verdict's models no tracks | Nine, two of them regressions: seven fixed |
 | 2e exports | Fixed | Two: fixed |
-| 2f `capture`, 2g sound and cues | Fixed, except Trial 3, which only warns | Four, of which three are regressions: fixed |
+| 2f `capture`, 2g sound and cues | Fixed, with Trial 3 for upright persons | Four, of which three are regressions: fixed |
 
 The search `--tracks` failed 9 of 7,500 schedules on a2331990, for three causes, which are fixed. After that it failed 1 of 5,700 on several commits, with the early gap
 above. 10,000 have not run on one commit. Many new tests were not run on the old code.
 
 `Browser.take` and `Firefox.take` had three causes, each with a fix: false gaps at the start, a moving button, and a
-[deadlock in Firefox](bugs/bug-firefox-deadlocks-on-output-latency.md). The 30 runs in a row beside a busy loop are not done. `Firefox.pages` timed out once
+[deadlock in Firefox](bugs/bug-firefox-deadlocks-on-output-latency.md). On 330d84b0, beside a busy loop, the first 29 runs in a row passed in Chromium and the first 23 in Firefox; the series of 30 were still running. `Firefox.pages` timed out once
 at a load of 70, which is not traced.
 
 ## New finds of the three general testers
@@ -174,6 +217,7 @@ The core's tester recorded 23 runs with 472 faults on a8fceac1, and found no vio
 - **C11** does not hold for a refused browser whose edge fails; see above.
 - **E13.** Adding an audience changes the gateway bundles of its origin, which may be a studio, by a comment that lists the edges.
 - **E14.** A saturated edge ends its newest viewers after 3 to 4.5 s, of any age. It admits up to 80% of its CPU time, a limit that was 85% until a script failed.
+- **N2.** A take is incomplete while a listed studio is shut down, which is stricter.
 - **R7** allows one more frame period to stop, and `take stop` (N2) gives up after 80 s, with exit code 1.
 - While only some of a rig's cameras are off the air, inside viewers too lack the dancers' positions from those.
 

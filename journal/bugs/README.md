@@ -64,6 +64,7 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [The first `take start` of a distant site without a recorder gave a take with a gap](bug-distant-take-start-has-gap.md)
 - [After a package's upgrade, `doctor` asked for another port](bug-doctor-blames-port-after-upgrade.md)
 - [`doctor` said "off the air" just after `air on`](bug-doctor-contradicts-air-on.md)
+- [A downlink behind a large token bucket does not settle](bug-downlink-bucket-starves-top-rank.md)
 - [Bug: spectators who join before the show overfill an edge, and never move](bug-early-audience-overfills-edge.md)
 - [a bundle without `revoked_tickets` admits revoked tickets again](bug-edge-bundle-without-list-readmits-tickets.md)
 - [Subscribers behind edges lose reliable messages when the tracks' share is nearly full](bug-edge-catch-up-outgrows-logs.md)
@@ -303,6 +304,7 @@ Each file says whether its bug is fixed. [The status](../status-bug-round.md) su
 - [Bug: images named by seconds and unpadded nanoseconds play out of order](bug-unpadded-nanoseconds-reorder-images.md)
 - [a TLS key that the service cannot read stops a running gateway](bug-unreadable-tls-key-stops-gateway.md)
 - [A recorder resumed a take whose stop it could not store](bug-unstored-stop-resumes-take.md)
+- [Bug: a relay kept receiving an upper layer that nobody could use](bug-upper-layer-lingers-without-its-base.md)
 - [A signed ticket with another `typ`, or a large claim, was refused](bug-valid-tickets-are-refused.md)
 - [intrinsics that vary between frames defeat `--learn-room`, and cost frames](bug-varying-intrinsics-stall-capture.md)
 - [Bug: `viewcast viewer` writes undecodable frames of a depth camera](bug-viewer-writes-undecodable-rgbd-layer.md)
