@@ -12,7 +12,7 @@ network card was tested as hardware, and no unit ran under systemd. The [known i
   - `--learn-room` erases a person who lies down or leans on a wall. The attempt on the hidden foot failed.
   - `complete_time_us` passes a message whose delay jumps, and [no useful bound exists](bugs/bug-complete-time-passes-delayed-message.md). Messages are missed without a gap
     if a site loses all its disks, or a publisher crashes while it has no gateway.
-- **Wrong answers.** Two bridges double a cue (one fix was undone). False or late gaps after a power cut or a long outage. Four stored false causes. A director is not told that a
+- **Wrong answers.** Two bridges double a cue (one fix was undone). False or late gaps after a power cut or a long outage. Six stored false causes and reasons. A director is not told that a
   studio cannot hear her, and a page whose own edge is down hides why it is refused; these two had no attempt.
 - **Caused by a fix,** and kept because the old bug was worse: a refused browser reads `bandwidth` for 20 to 50 s after its edge has failed. It was 4 s, and C11 allows 2.
 - **Section 4** is mostly open, and section 6 in part; see the table.
@@ -30,7 +30,7 @@ network card was tested as hardware, and no unit ran under systemd. The [known i
 | 4b | Open. k34 is [traced, and its fix cost large spaces](bugs/bug-source-evicts-only-copy-of-tree.md). k38 had no attempt | |
 | 4c | k35 is mostly fixed: a gap of 0.9 s after a dip instead of 3.6 (simulated, on the seeds that guided the fix). [Browsers keep their streams after a probe](bugs/bug-slow-browser-loses-streams-after-probe.md). k36, k37, k40 and k53 had no attempt | One regression: fixed. A downlink behind a large bucket: open |
 | 4d | k32's large space is fixed: blanks of 0.5 to 1 s instead of 1.8 to 3.1 (simulated). [Three seeds are traced](bugs/bug-slow-recoveries-by-cause.md). k27, k28, k31, k43 and k52 had no attempt | None |
-| 4e | [Five false causes](bugs/bug-causes-from-outdated-evidence.md) are fixed, and four are stored. Seed 301391 cannot be told from a shared pause | Not tried |
+| 4e | [Five false causes](bugs/bug-causes-from-outdated-evidence.md) are fixed, and six are stored. Seed 301391 cannot be told from a shared pause | Not tried |
 | 4f | Open. The attempts on k13 failed, and traced it to probes. k14 to k16 and k54 had none | |
 | 4g | k42 is fixed. k44, k45, k48 and k49 had no attempt | One regression: fixed |
 | 5a dashboard | Fixed, except two leads of k25 | The rollback to 0.5.0, and `off` behind a proxy: fixed |
@@ -63,10 +63,18 @@ Searches on 330d84b0:
 | 10,000 from seed 111000001 | 16 | No safety rule. 1 false reason, 4 slow recoveries, 1 lasting refusal, 10 low qualities |
 | `--tracks`, 10,000 from seed 112000001 | 1 | `reliable.start`, a safety rule: a message or gap from 7 s before the subscription, after a one-way cut of 73 s. 1454b830 fails it too |
 
-On 4c389127, whose C++ source is the final one, the steps `address` and `thread` found no error of memory or threads. The tests of chrony were skipped there.
+On 4c389127, whose C++ source is the final one, the steps `address`, `thread` and `fuzz` found no error. `address` failed only for a planted bug's patch, which has since been moved, and it skipped
+the tests of chrony. These ran on b9b80ae6, whose product is the final one:
+
+| Check | Result |
+| --- | --- |
+| The core tester's record check, four seeds on idle cores | 419 faults and 230,414 frames, without a violation. It detected all planted violations. It has no browsers, tickets, revocations or full lines |
+| 10,000 schedules from seed 113000001 | 15 fail: no safety rule, 2 false reasons, 1 lasting refusal and 12 low qualities |
+| The shared scripts and their controls, one run each | Sections 1 (27), 2 (54), 3 (12) and 4 (3) pass, and 22 of section 5's 25. The other three need 0.4.0, and ran only on 1454b830: `doctor`'s passes, and the rollbacks pass only with the manual's steps |
+| The load cases, `./run package` and `./run demo` | Pass |
 
 Three alternating pairs on 32 cores, in the order of the runs. No run violated a promise. The host withheld 17 s of CPU time in the last run, which delivered only 92% of the upper layers.
-The edge's median is 16% lower, which is not traced. It was 1% higher in the comparison below.
+The edge's median is 16% lower. Eight further pairs of the edge alone, on c7f88a31, gave a median of 5.55 (4.72 to 5.98) against 5.63 (4.24 to 6.13), so that was noise.
 
 | | 2e04b4ef | 45fa20bf |
 | --- | --- | --- |
@@ -194,7 +202,7 @@ The search `--tracks` failed 9 of 7,500 schedules on a2331990, for three causes,
 above. 10,000 have not run on one commit. Many new tests were not run on the old code.
 
 `Browser.take` and `Firefox.take` had three causes, each with a fix: false gaps at the start, a moving button, and a
-[deadlock in Firefox](bugs/bug-firefox-deadlocks-on-output-latency.md). On 330d84b0, beside a busy loop, the first 29 runs in a row passed in Chromium and the first 23 in Firefox; the series of 30 were still running. `Firefox.pages` timed out once
+[deadlock in Firefox](bugs/bug-firefox-deadlocks-on-output-latency.md). On 330d84b0, each passed 30 runs in a row beside a busy loop, on four cores. `Firefox.pages` timed out once
 at a load of 70, which is not traced.
 
 ## New finds of the three general testers

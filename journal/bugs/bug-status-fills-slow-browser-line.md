@@ -10,8 +10,9 @@
 ## The case was wrong
 
 It states a workload of 5 Mbps on a line of 1 Mbps, and measures from 3 s after the limit. Its figures had shrunk to 0.83 to 1.1 Mbps, so the line often first
-overflowed while the case measured. It now publishes fixed sizes of 5 Mbps, in packets of 1,500 bytes. Its limits and times are the same. It passed 18 of 18
-runs on a busy machine. That leaves two open bugs, each with an expected failure:
+overflowed while the case measured. It now publishes fixed sizes of 5 Mbps, in packets of 1,500 bytes. Its limits and times are the same. Its first version turned segmentation
+offload off only after the browser had connected, and a socket could keep the earlier setting. That failed one full run of CI, and 6 of 8 runs with a pause forced there. With the setting
+made before the connection, 64 of 64 runs passed; no second reader has seen that edit. That leaves two open bugs, each with an expected failure:
 
 - When a line first overflows by a little, missing layers read `no_frames` for up to 0.8 s, until the budget falls.
   Test: `SlowLink.ExpectedFailureTheFirstMissingLayersHaveNoCause`.

@@ -18,10 +18,8 @@ START_VIEWER = """import("/viewcast.js").then(async ({ Viewer }) => {
 })"""
 
 
-def limit_browser_link(port, has_offload):
+def limit_browser_link(port):
     run_command("ip", "link", "set", "lo", "mtu", 1500)
-    if not has_offload:
-        run_command("ip", "link", "set", "lo", "gso_max_segs", 1)
     for arguments in (
         "qdisc add dev lo root handle 1: htb",
         "class add dev lo parent 1: classid 1:1 htb rate 1mbit",
@@ -33,6 +31,9 @@ def limit_browser_link(port, has_offload):
 def check_causes(has_offload):
     """With `has_offload`, the token bucket gets packets of up to 64 kB, as on the server's own interface."""
     space = WanSpace()
+    if not has_offload:
+        # A socket copies this limit when it connects.
+        run_command("ip", "link", "set", "lo", "gso_max_segs", 1)
     space.add_mesh("a", delay_ms=0, camera_count=6)
     space.sites["a"]["http_keys"] = f'viewer_credential = "{space.get_credential("viewer", "a", "display")}"'
     space.start_sites()
@@ -47,7 +48,7 @@ def check_causes(has_offload):
     wait_for_precondition(lambda: take_causes()["complete"], "a complete frame")
     time.sleep(2)
     if not IS_CONTROL:
-        limit_browser_link(port, has_offload)
+        limit_browser_link(port)
         time.sleep(3)
     take_causes()
     time.sleep(5)
